@@ -31,7 +31,9 @@ const (
 
 const (
 	maxErrorBodyBytes = 4096
-	maxRetryAfter     = 5 * time.Minute
+	// maxUnreadPageBytes is what a server can send before it sees the close: Linux's largest default receive buffer.
+	maxUnreadPageBytes = 6 << 20
+	maxRetryAfter      = 5 * time.Minute
 )
 
 // CodeRequestTimeout is S3's error code for a stalled transfer. It is transient, although its status is 400.
@@ -44,6 +46,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Rejected means that certainly no byte of the object was transferred.
 	Rejected bool
+	// ResponseSize is that of the error response with its header, including the declared bytes that were not read.
+	ResponseSize int64
 	// IsConclusive means that a KindObject comes from the storage itself. A proxy without
 	// a backend also answers 404.
 	IsConclusive bool
@@ -78,8 +82,14 @@ func isTransientStatus(status int) bool {
 // classifyResponse converts a response with an unexpected status.
 func classifyResponse(response *http.Response) *Error {
 	status := response.StatusCode
-	code, detail := ReadErrorBody(response)
-	result := &Error{Kind: KindAccess, Rejected: true}
+	body := readErrorPage(response)
+	code, detail := parseErrorPage(body)
+	var header bytes.Buffer
+	_ = response.Header.Write(&header) // A buffer never fails.
+	// The rest of a page of unknown length may be as long as the range.
+	isSizeKnown := response.ContentLength >= 0 || len(body) < maxErrorBodyBytes
+	result := &Error{Kind: KindAccess, Rejected: isSizeKnown}
+	result.ResponseSize = int64(len(response.Proto)+len(response.Status)+header.Len()) + min(max(response.ContentLength, int64(len(body))), maxUnreadPageBytes)
 	switch {
 	case isTransientStatus(status), code == CodeRequestTimeout:
 		result.Kind, result.RetryAfter = KindTransient, parseRetryAfter(response.Header)
@@ -103,7 +113,15 @@ func classifyResponse(response *http.Response) *Error {
 // ReadErrorBody returns the code and message of an S3 error document, whose other
 // elements can repeat the signature, or else the body's text.
 func ReadErrorBody(response *http.Response) (code, detail string) {
+	return parseErrorPage(readErrorPage(response))
+}
+
+func readErrorPage(response *http.Response) []byte {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+	return body
+}
+
+func parseErrorPage(body []byte) (code, detail string) {
 	var document struct{ Code, Message string }
 	// A truncated document still yields its first elements.
 	_ = xml.Unmarshal(body, &document)

@@ -103,6 +103,7 @@ func (w *worker) setLimits(changes LimitChanges) error {
 	w.logger.Info("the operator has changed the limits", "limits", limits)
 	w.runEvent(func(now time.Duration) {
 		spec := w.buildSpec(limits)
+		spec.Address = w.core.GetStatus().Spec.Address
 		spec.Capacity = selectCapacity(0, limits.Capacity, w.storedBytes, w.space)
 		w.core.SetSpec(spec, now)
 		w.logCapacity()

@@ -90,6 +90,12 @@ func classifyFetchError(result *workercore.FetchResult, err error, source pb.Tra
 	}
 }
 
+func addErrorResponse(result *workercore.FetchResult, err error) {
+	if failure, ok := errors.AsType[*origin.Error](err); ok {
+		result.ErrorResponseBytes += failure.ResponseSize
+	}
+}
+
 // fetchRange sets the fields of result that do not describe an error.
 func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore.FetchRequest, result *workercore.FetchResult) (err error) {
 	sentAt := time.Now()
@@ -113,8 +119,9 @@ func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore
 	var body io.ReadCloser
 	if request.Source == sourcePeer {
 		body, result.PeerID, err = w.fetcher.openPeerRange(tracedContext, &t.sources, request)
+		addErrorResponse(result, err)
 	} else {
-		body, err = w.fetcher.openOriginRange(tracedContext, &t.sources, request)
+		body, err = w.fetcher.openOriginRange(tracedContext, &t.sources, request, result)
 	}
 	if err != nil {
 		return err

@@ -72,6 +72,8 @@ type Config struct {
 	Logger *slog.Logger
 
 	mountPointHash uint64
+	// guessAddress is nil unless AdvertiseAddress is its result.
+	guessAddress func(context.Context) string
 }
 
 func (c Config) getLimits() Limits {
@@ -156,7 +158,8 @@ func openAndRun(ctx context.Context, config Config) error {
 	})
 	if err == nil {
 		if config.AdvertiseAddress == "" {
-			config.AdvertiseAddress = guessAdvertiseAddress(ctx, listener.Addr(), credentials)
+			config.guessAddress = func(ctx context.Context) string { return guessAdvertiseAddress(ctx, listener.Addr(), credentials) }
+			config.AdvertiseAddress = config.guessAddress(ctx)
 		}
 		err = runWorker(ctx, config, store, credentials, listener)
 	}
@@ -201,6 +204,9 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 	w.startTask(w.saveStateChanges)
 	w.startTask(w.buildMissingTrees)
 	w.startTask(w.replaceEndangeredLinks)
+	if config.guessAddress != nil {
+		w.startTask(w.monitorAddress)
+	}
 	if w.adopter != nil {
 		w.startTask(w.offerLocalFiles)
 	}

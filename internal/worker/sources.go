@@ -149,7 +149,7 @@ func (f *fetcher) resolveURL(ctx context.Context, cache *sourceCache, request wo
 	return cache.getURL(request), nil
 }
 
-func (f *fetcher) openOriginRange(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) (io.ReadCloser, error) {
+func (f *fetcher) openOriginRange(ctx context.Context, cache *sourceCache, request workercore.FetchRequest, result *workercore.FetchResult) (io.ReadCloser, error) {
 	order := request.Order
 	selected := origin.Range{Offset: order.PartOffset + request.Offset, Length: request.Length, ObjectSize: cmp.Or(order.ObjectSize, order.Chunk.Size)}
 	if request.Source == sourcePatch {
@@ -162,7 +162,9 @@ func (f *fetcher) openOriginRange(ctx context.Context, cache *sourceCache, reque
 			return nil, err
 		}
 		isPresigned = strings.Contains(objectURL, "X-Amz-Signature=")
-		return f.origin.OpenRange(ctx, objectURL, selected)
+		body, err := f.origin.OpenRange(ctx, objectURL, selected)
+		addErrorResponse(result, err)
+		return body, err
 	}
 	body, err := sendRequest()
 	if origin.GetKind(err) == origin.KindExpired {

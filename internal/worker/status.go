@@ -135,10 +135,16 @@ func isDrainedByAdministrator(core workercore.Status) bool {
 	return core.Worker.GetDraining() && !core.Worker.GetDrainIsVoluntary()
 }
 
-// isDrained is false for a voluntary drain that is about to end.
+// isDrained is false for a voluntary drain that is about to end. The schedulers take no inventory of a worker
+// that is dead because nobody reaches it, and do not wait for the deletions of a quarantined one.
 func isDrained(core workercore.Status) bool {
 	isLasting := core.Leaving && core.Worker.GetDraining() || isDrainedByAdministrator(core)
-	return core.InContact && core.Worker.GetReconciled() && isLasting && core.EntryCount == 0
+	hasAllRecords := core.Worker.GetReconciled() || core.Worker.GetLiveness() == pb.Liveness_LIVENESS_DEAD
+	remainingCount := core.EntryCount
+	if core.Worker.GetQuarantineReason() != "" {
+		remainingCount -= core.DeletionCount
+	}
+	return core.InContact && hasAllRecords && isLasting && remainingCount == 0
 }
 
 func describeProblem(core workercore.Status, streamError error) string {

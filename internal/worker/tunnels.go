@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -43,6 +44,28 @@ func guessAdvertiseAddress(ctx context.Context, listener net.Addr, credentials *
 		return nodeprotocol.GetRelayedAddress(credentials.Identity().Name)
 	}
 	return address
+}
+
+// monitorAddress guesses again while the address fails, because a machine can wake in another network.
+func (w *worker) monitorAddress() {
+	for ctxtime.Sleep(w.ctx, w.settings.Load().HeartbeatInterval) {
+		var hasFailed bool
+		w.runEvent(func(time.Duration) {
+			status := w.core.GetStatus()
+			hasFailed = status.InContact && (status.Worker.GetProbeError() != "" || status.Worker.GetRoute() != nil)
+		})
+		if !hasFailed {
+			continue
+		}
+		address := w.config.guessAddress(w.ctx)
+		w.runEvent(func(now time.Duration) {
+			if spec := proto.CloneOf(w.core.GetStatus().Spec); spec.Address != address {
+				w.logger.Info("this machine's address has changed", "previous", spec.Address, "address", address)
+				spec.Address = address
+				w.core.SetSpec(spec, now)
+			}
+		})
+	}
 }
 
 func (w *worker) getRelayNode() relay.Node {

@@ -56,8 +56,16 @@ func (n Node) newSessionConfig(window windowRange, maxIncomingStreams uint32) *y
 	return config
 }
 
-// dialSession connects to a gateway or, if relay has no name, to a scheduler.
 func (n Node) dialSession(ctx context.Context, relay *pb.Relay, protocol string, config *yamux.Config) (*yamux.Session, error) {
+	secured, err := n.dialRelay(ctx, relay, protocol)
+	if err != nil {
+		return nil, err
+	}
+	return yamux.Client(sessionConn{secured}, config, nil)
+}
+
+// dialRelay connects to a gateway or, if relay has no name, to a scheduler.
+func (n Node) dialRelay(ctx context.Context, relay *pb.Relay, protocol string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.getTimeout())
 	defer cancel()
 	plain, err := socket.Connect(ctx, relay.GetAddress())
@@ -78,7 +86,7 @@ func (n Node) dialSession(ctx context.Context, relay *pb.Relay, protocol string,
 		_ = plain.Close()
 		return nil, err
 	}
-	return yamux.Client(sessionConn{secured}, config, nil)
+	return secured, nil
 }
 
 // sessionConn is the connection below a session.

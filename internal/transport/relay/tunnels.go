@@ -190,7 +190,12 @@ func (t *Tunnels) startTunnel(ctx context.Context, tasks *sync.WaitGroup, entry 
 
 // runTunnel returns why the tunnel has ended.
 func (t *Tunnels) runTunnel(ctx context.Context, entry *tunnel, relay *pb.Relay) error {
-	session, err := t.node.dialSession(ctx, relay, tunnelProtocol, t.node.newSessionConfig(requestWindow, maxTunnelStreams))
+	secured, err := t.node.dialRelay(ctx, relay, tunnelProtocol)
+	if err != nil {
+		return err
+	}
+	link := &tunnelConn{sessionConn: sessionConn{secured}}
+	session, err := yamux.Client(link, t.node.newSessionConfig(requestWindow, maxTunnelStreams), nil)
 	if err != nil {
 		return err
 	}
@@ -201,16 +206,16 @@ func (t *Tunnels) runTunnel(ctx context.Context, entry *tunnel, relay *pb.Relay)
 		return err
 	}
 	t.updateState(func() { entry.isConnected = true })
-	return t.acceptStreams(ctx, session)
+	return t.acceptStreams(ctx, session, link)
 }
 
-func (t *Tunnels) acceptStreams(ctx context.Context, session *yamux.Session) error {
+func (t *Tunnels) acceptStreams(ctx context.Context, session *yamux.Session, link *tunnelConn) error {
 	for {
 		accepted, err := session.AcceptStream()
 		if err != nil {
 			return err
 		}
-		connection := &stream{inner: accepted}
+		connection := link.wrapStream(accepted)
 		_, _ = connection.Write(appendText(nil, "")) // The first read reports a failure.
 		select {
 		case t.accepted <- connection:

@@ -12,9 +12,6 @@ const (
 	// deliveryTimeout bounds how long a peer that does not read can hold memory and budget.
 	deliveryTimeout      = 10 * time.Second
 	progressPollInterval = deliveryTimeout / 20
-	// The send queue is polled after 1/deliveryPollDivisor of the time so far, and at least minDeliveryPollInterval.
-	deliveryPollDivisor     = 8
-	minDeliveryPollInterval = 2 * time.Millisecond
 )
 
 // watchDelivery precedes the write of byteCount granted bytes, and its result follows it. The
@@ -32,13 +29,9 @@ func (s *Server) watchDelivery(connection *socket.Conn, byteCount int, deadline 
 	ctx, cancel := context.WithCancel(context.Background())
 	go resetStalledConnection(ctx, connection, deadline)
 	return func() {
-		acknowledgedCount, queuedCount := socket.MeasureSendQueue(connection.Conn)
-		endOffset, writtenAt := acknowledgedCount+queuedCount, time.Now()
+		waitForDelivery := connection.WatchDelivery()
 		go func() {
-			for queuedCount > 0 && acknowledgedCount < endOffset {
-				time.Sleep(max(time.Since(writtenAt)/deliveryPollDivisor, minDeliveryPollInterval))
-				acknowledgedCount, queuedCount = socket.MeasureSendQueue(connection.Conn)
-			}
+			waitForDelivery()
 			cancel()
 			finishUpload()
 		}()

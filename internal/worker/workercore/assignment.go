@@ -173,18 +173,25 @@ func (c *Core) removeOtherEntries(entries []*pb.AssignmentEntry, hadAssignment b
 
 func (c *Core) applyEntry(entry *pb.AssignmentEntry) {
 	held := c.replicas[entry.Version]
-	if held.state != stateNone {
-		c.session.entryCount--
-	}
+	c.session.countEntry(held.state, -1)
 	held.state = entry.State
+	c.session.countEntry(held.state, +1)
 	if held.state != stateNone {
-		c.session.entryCount++
 		held.replaced = entry.Replaced
 	}
 	if held.state == stateAssigned {
 		c.setOrder(entry.Version, entry.Download)
 	}
 	c.reconcile(entry.Version, held)
+}
+
+func (s *sessionState) countEntry(state pb.ReplicaState, sign int) {
+	if state != stateNone {
+		s.entryCount += sign
+	}
+	if state == stateDropping || state == stateCancelling {
+		s.deletionCount += sign
+	}
 }
 
 // discardAssignment ends the session. It stops the downloads and deletes nothing.

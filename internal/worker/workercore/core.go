@@ -122,6 +122,8 @@ type Core struct {
 	originDelays map[string]sourceDelays
 	// slowUntil holds the slow sources, with the end of each mark.
 	slowUntil map[sourceKey]time.Duration
+	// errorSizes holds the size of each source's last error response, until it delivers a range.
+	errorSizes map[sourceKey]int64
 	// scheduleAt is when a waiting download can next start a range.
 	scheduleAt time.Duration
 }
@@ -133,7 +135,7 @@ type sessionState struct {
 	startedAt time.Duration
 	// incarnation is zero until the first full assignment.
 	incarnation, applied, checksum, sequence uint64
-	entryCount                               int
+	entryCount, deletionCount                int
 	status                                   *pb.WorkerStatus
 	receivedBytes                            int64
 	// commandVersion is that of the session's latest assignment.
@@ -166,6 +168,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		budget:                 budget{startedAt: now},
 		contents:               contentIndex{keys: make([]contentKey, 0, len(config.Copies)), revision: 1},
 		originDelays:           map[string]sourceDelays{},
+		errorSizes:             map[sourceKey]int64{},
 		slowUntil:              map[sourceKey]time.Duration{},
 		scheduleAt:             timeline.Never,
 	}

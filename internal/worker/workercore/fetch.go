@@ -16,9 +16,9 @@ type fetch struct {
 	// attempt is the download's source.attempt, or part.failureCount, at the time of the request.
 	attempt                  int
 	offset, length, received int64
-	// overhead is the budget that is reserved for the range's proof.
-	overhead    int64
-	requestedAt time.Duration
+	// overhead is the budget that is reserved for the range's proof, and errorReserve that for an error response above both.
+	overhead, errorReserve int64
+	requestedAt            time.Duration
 	// firstByteDelay is at least a round trip. Until a byte has arrived, it is the
 	// source's lowest response delay, or zero if that is unknown.
 	firstByteDelay time.Duration
@@ -56,14 +56,14 @@ func (c *Core) getSilenceTimeout() time.Duration {
 	return 2*c.settings.Cycle + c.settings.SilenceTimeout()
 }
 
-func (c *Core) beginFetch(d *download, length, overhead int64, now time.Duration) {
+func (c *Core) beginFetch(d *download, length, overhead, errorReserve int64, now time.Duration) {
 	f := &fetch{
-		download: d, attempt: d.source.attempt, offset: d.getNextExtent().start, length: length, overhead: overhead,
+		download: d, attempt: d.source.attempt, offset: d.getNextExtent().start, length: length, overhead: overhead, errorReserve: errorReserve,
 		requestedAt: now, firstByteDelay: c.getDelays(d).lowestResponse, isFromPeer: d.isFromPeer(), sourceKey: d.getSourceKey(),
 	}
 	request := FetchRequest{Version: d.version, Order: d.order, Offset: f.offset, Length: length, Source: d.getTransferSource(), Copy: d.getPeerCopy()}
 	if f.isFromPeer {
-		request.Peer, request.peerFailureCount, request.Proven = d.source.plannedPeer, d.retries.peerFailureCount, c.isProven(d)
+		request.Peer, request.peerFailureCount, request.Proven = d.source.plannedPeer, d.retries.peerFailureCount+d.retries.slowPeerCount, c.isProven(d)
 		if f.part = d.getNextPart(); f.part != nil {
 			request.Peer, request.peerFailureCount, f.attempt = nil, f.part.failureCount, f.part.failureCount
 		}
@@ -74,7 +74,7 @@ func (c *Core) beginFetch(d *download, length, overhead int64, now time.Duration
 	f.deadline = now + c.getFetchTimeout(f)
 	d.takeBytes(length)
 	d.fetches, c.fetches = append(d.fetches, f), append(c.fetches, f)
-	c.budget.downloads.outstanding += length + overhead
+	c.budget.downloads.outstanding += length + overhead + errorReserve
 	c.output.Fetch(request)
 }
 
@@ -146,6 +146,7 @@ func (c *Core) RangeFinished(version uint64, offset int64, result FetchResult, n
 	d := f.download
 	c.recordReceived(f, result.Received, now)
 	c.settleRemainder(f, result, now)
+	c.chargeErrorResponse(f, result, now)
 	d.fetches, c.fetches = removeElement(d.fetches, f), removeElement(c.fetches, f)
 	d.returnBytes(extent{f.offset + f.received, f.offset + f.length})
 	if result.Fault == FaultInvalidProof {

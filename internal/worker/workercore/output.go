@@ -98,8 +98,10 @@ type FetchResult struct {
 	// connection or an error status. Otherwise the whole range counts against the
 	// budget, because unread bytes may have crossed the network.
 	Rejected bool
-	Fault    Fault
-	Message  string
+	// ErrorResponseBytes sums the responses with an error status. They count against the budget too.
+	ErrorResponseBytes int64
+	Fault              Fault
+	Message            string
 	// RetryAfter is the delay that a throttling origin has asked for.
 	RetryAfter time.Duration
 	// ResponseDelay is the time from sending the request on an open connection to the

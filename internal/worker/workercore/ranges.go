@@ -114,6 +114,11 @@ func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
 			c.scheduleAt = min(c.scheduleAt, now+c.settings.Cycle)
 			return
 		}
+		errorCharge := c.getErrorCharge(d)
+		if c.getAllowance(now)-reserved < errorCharge && errorCharge > 0 {
+			c.scheduleAt = min(c.scheduleAt, c.findDownloadBudget(reserved+errorCharge, now))
+			return
+		}
 		available := min(c.getAllowance(now)-reserved, maxCharge, max(freeShare, minCharge))
 		length, overhead := next.end-next.start, c.getProofSize(d, next.start, min(next.end-next.start, max(available, minCharge)))
 		needed := min(length+overhead, minCharge)
@@ -133,7 +138,7 @@ func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
 			overhead = c.getProofSize(d, next.start, length)
 		}
 		c.recordPacedRange(d, length+overhead, now)
-		c.beginFetch(d, length, overhead, now)
+		c.beginFetch(d, length, overhead, max(errorCharge-length-overhead, 0), now)
 	}
 }
 

@@ -81,6 +81,7 @@ func (c *Core) limitSlowSources(now time.Duration) {
 	}
 	for _, d := range c.queue {
 		c.leaveSlowOrigin(d, now)
+		c.leaveSlowPeer(d, now)
 	}
 	for _, d := range slices.Backward(c.queue) {
 		index := slices.IndexFunc(d.fetches, func(f *fetch) bool { return c.isOverdue(f, now) })
@@ -114,4 +115,24 @@ func (c *Core) leaveSlowOrigin(d *download, now time.Duration) {
 	d.retries.slowOriginCount++
 	c.cancelFetches(d)
 	c.switchSource(d, FetchResult{Fault: FaultTransient, Message: "the origin is slow"}, now)
+}
+
+// leaveSlowPeer tries the origin, and then the next holder, if a range without a fixed deadline takes too
+// long. Received bytes are kept and the interval doubles, so the only source may be arbitrarily slow.
+func (c *Core) leaveSlowPeer(d *download, now time.Duration) {
+	const maxDoublings = 3
+	for _, f := range d.fetches {
+		if !f.isFromPeer || f.hasFixedDeadline || f.isCancelled() || f.received == 0 || f.attempt != d.source.attempt {
+			continue
+		}
+		if leaveAt := f.requestedAt + c.getSilenceTimeout()<<min(d.retries.slowPeerCount, maxDoublings); now < leaveAt {
+			c.scheduleAt = min(c.scheduleAt, leaveAt)
+			continue
+		}
+		// It is no failure of the round, which could end the download.
+		d.retries.slowPeerCount++
+		c.cancelFetches(d)
+		d.selectOrigin()
+		return
+	}
 }

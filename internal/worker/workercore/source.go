@@ -43,6 +43,8 @@ type retryState struct {
 	// slowOriginCount times, the download has left a slow origin. It may again at peersAllowedAt.
 	slowOriginCount int
 	peersAllowedAt  time.Duration
+	// slowPeerCount times, it has left a slow peer. That selects the next peer too.
+	slowPeerCount int
 	// originResult is the last failure of the origin.
 	originResult FetchResult
 	// isPatchPostponed means that the patch was abandoned for transient errors only.

@@ -21,8 +21,8 @@ type Status struct {
 	// InContact means that the stream delivers heartbeats and has delivered the assignment.
 	InContact bool
 	Leaving   bool
-	// EntryCount is the size of the assignment.
-	EntryCount int
+	// EntryCount is the size of the assignment, and DeletionCount that of its entries that only await a deletion.
+	EntryCount, DeletionCount int
 	// DownloadCount counts the queued downloads and the verifications.
 	DownloadCount, FailureCount int
 	UsedBytes                   int64
@@ -42,6 +42,7 @@ func (c *Core) GetStatus() Status {
 		InContact:     c.stream.inContact && c.stream.synchronized,
 		Leaving:       c.leaving,
 		EntryCount:    c.session.entryCount,
+		DeletionCount: c.session.deletionCount,
 		DownloadCount: len(c.queue) + len(c.verifying),
 		FailureCount:  c.reporter.failed.Len(),
 		UsedBytes:     c.usedBytes,

@@ -1,0 +1,94 @@
+package relay
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"github.com/libp2p/go-yamux/v5"
+
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
+)
+
+// This file tells a worker when a stream's bytes have crossed its link. A write to a yamux stream only queues its frames.
+
+// The layout of a frame's header, from the yamux specification.
+const (
+	frameHeaderSize     = 12
+	frameTypeOffset     = 1
+	frameStreamIDOffset = 4
+	dataFrameType       = 0
+)
+
+// tunnelConn is the connection below a worker's tunnel.
+type tunnelConn struct {
+	sessionConn
+	// sentCounts maps the ID of each stream to the address of its sentCount.
+	sentCounts sync.Map
+	// waiterCount is the number of deliveries that are being watched.
+	waiterCount atomic.Int64
+}
+
+// Write takes exactly one frame.
+func (c *tunnelConn) Write(frame []byte) (int, error) {
+	count, err := c.sessionConn.Write(frame)
+	if len(frame) > frameHeaderSize && frame[frameTypeOffset] == dataFrameType {
+		if sentCount, found := c.sentCounts.Load(binary.BigEndian.Uint32(frame[frameStreamIDOffset:])); found {
+			sentCount.(*atomic.Int64).Add(int64(len(frame) - frameHeaderSize))
+		}
+	}
+	return count, err
+}
+
+// Close discards unacknowledged bytes that a budget still counts, which the kernel would otherwise deliver at any later time.
+func (c *tunnelConn) Close() error {
+	if c.waiterCount.Load() > 0 {
+		c.getSocket().CloseWithReset()
+	}
+	return c.sessionConn.Close()
+}
+
+func (c *tunnelConn) getSocket() *socket.Conn { return c.NetConn().(*socket.Conn) }
+
+// tunnelStream is a connection that a worker has accepted from a tunnel.
+type tunnelStream struct {
+	*stream
+	tunnel *tunnelConn
+	// Of the writtenCount bytes that Write has queued, sentCount have reached the tunnel's socket.
+	writtenCount, sentCount atomic.Int64
+}
+
+func (c *tunnelConn) wrapStream(accepted *yamux.Stream) *tunnelStream {
+	s := &tunnelStream{stream: &stream{inner: accepted}, tunnel: c}
+	c.sentCounts.Store(accepted.StreamID(), &s.sentCount)
+	s.onClose = func() {
+		s.waitUntilSent(s.writtenCount.Load())
+		c.sentCounts.Delete(accepted.StreamID())
+	}
+	return s
+}
+
+func (s *tunnelStream) Write(data []byte) (int, error) {
+	count, err := s.stream.Write(data)
+	s.writtenCount.Add(int64(count))
+	return count, err
+}
+
+// waitUntilSent also returns once no frame is counted any more.
+func (s *tunnelStream) waitUntilSent(byteCount int64) {
+	socket.PollUntil(func() bool {
+		_, isCounted := s.tunnel.sentCounts.Load(s.inner.StreamID())
+		return s.sentCount.Load() >= byteCount || !isCounted || s.inner.Session().IsClosed()
+	})
+}
+
+// WatchDelivery is that of socket.Conn. A stalled tunnel ends at its keep-alive timeout.
+func (s *tunnelStream) WatchDelivery() (waitForDelivery func()) {
+	s.tunnel.waiterCount.Add(1)
+	byteCount := s.writtenCount.Load()
+	return func() {
+		defer s.tunnel.waiterCount.Add(-1)
+		s.waitUntilSent(byteCount)
+		s.tunnel.getSocket().WatchDelivery()()
+	}
+}
