@@ -1,13 +1,13 @@
-# A drain never ended while a chunk got patched corrections
+# `worker leave` never ended on an unreachable or a read-only worker
 
-**Found by** two independent testers (models), of histories and of placement.
+**Found by** independent testers (models) of placement and of the core.
 
-**Symptom.** The leaving worker built 20 of 20 new versions.
+**Symptom.** `node list` showed the worker as drained, and the command still waited.
 
-**Cause.** A draining worker could build a correction. Each new copy restarted the retention, and was the base of the next patch.
+**Cause.** The worker had a stricter rule than the schedulers. It needed an inventory, which a dead worker cannot give, and the end of deletions, which a read-only disk cannot reach.
 
-**Fix.** A draining worker builds nothing. Allowing it while its base is listed would still starve a drain whose chunk is corrected faster than it is copied.
+**Fix.** The worker uses the schedulers' rule.
 
-**Cost.** Such a correction waits for one whole download, which the drain needed anyway.
+**Cost.** Files can remain on the disk after the command.
 
-**Tests.** `TestDrainEndsWhileItsChunkIsEdited`.
+**Tests.** `TestLeaveEndsWhenTheSchedulersCountNoReplica`.

@@ -1,0 +1,15 @@
+# Error pages were not charged to the budget
+
+**Found by** an independent tester (a model) of placement.
+
+**Symptom.** An origin that answered 503 with 4,000 bytes sent a worker 1.9 MB in five cycles of 50 kB.
+
+**Cause.** An error status refunded the whole range, and the next download took that budget.
+
+**Fix.** The response's header and body are charged, and the whole range if the page's length is unknown. A page can be longer than its range, so once a source has sent one, each of its ranges reserves that size. What the first pages overspend is charged to the following cycles.
+
+Packets that arrive after their range has timed out remain a known issue. A network can delay them without limit, and a reservation for as long as 30 s would let one silent origin stop all repairs for that time (slow-origin-stops-repairs.md).
+
+**Cost.** Fewer retries at a low budget.
+
+**Tests.** `TestErrorResponsesStayWithinTheBudget`, `TestErrorPagesCountAgainstTheBudget`; `TestLatePacketsOfAnAbandonedRangeFitTheBudget` is expected to fail.
