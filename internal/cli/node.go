@@ -67,6 +67,9 @@ func describeGatewayState(gateway *pb.GatewayInfo) string {
 func describeWorkerState(worker *pb.WorkerInfo) string {
 	status := worker.GetStatus()
 	states := []string{enumname.Format(status.GetLiveness())}
+	if worker.Revoked {
+		states = append(states, "revoked")
+	}
 	if worker.Lagging {
 		states = append(states, "lagging")
 	}

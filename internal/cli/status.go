@@ -83,7 +83,11 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	if status.Relays > 0 || status.RelayedWorkers > 0 {
 		output.addField("relays", "%d, for %s", status.Relays, formatCount(int(status.RelayedWorkers), "worker"))
 	}
-	output.addField("chunks", "%d visible; %d below their floor, %d unavailable", status.VisibleChunks, status.ChunksBelowFloor, status.UnavailableChunks)
+	remark := ""
+	if status.CountingChunks {
+		remark = " so far; the new leader is still counting"
+	}
+	output.addField("chunks", "%d visible; %d below their floor, %d unavailable%s", status.VisibleChunks, status.ChunksBelowFloor, status.UnavailableChunks, remark)
 	if status.ChunksBelowFloor > 0 {
 		output.addField("repair", "%s; see 'chunk below-floor'", describe.FormatRepair(status.RepairRemainingBytes, status.NextRepairSeconds))
 	}

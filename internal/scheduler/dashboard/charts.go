@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Coordinates are in the units of each chart's SVG viewBox.
@@ -83,7 +85,7 @@ func buildHistogram(workers []worker) fillHistogram {
 	histogram := fillHistogram{BarWidth: pitch - 1}
 	var counts [histogramBins]int
 	for _, current := range workers {
-		if current.Condition != conditionDead {
+		if current.GetStatus().GetLiveness() != pb.Liveness_LIVENESS_DEAD {
 			counts[min(int(current.Fill*histogramBins), histogramBins-1)]++
 			histogram.MaxFill = max(histogram.MaxFill, current.Fill)
 		}

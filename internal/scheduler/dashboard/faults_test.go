@@ -46,3 +46,18 @@ func TestEveryPageNamesAFailingArchiveAndFullDisks(t *testing.T) {
 	}
 	assert.NotContains(t, fetchPage(t, startDashboard(t, generateFleet(4)), http.StatusOK).GetText(), "The workers use")
 }
+
+func TestOverviewShowsNoCountThatANewLeaderHasYetToComplete(t *testing.T) {
+	source := generateFleet(4)
+	source.status.ChunksBelowFloor, source.status.CountingChunks = 0, true
+	assert.Contains(t, fetchPage(t, startDashboard(t, source), http.StatusOK).GetText(), "Below floor … the new leader is counting")
+}
+
+func TestWorkersAreShownAsDrainedOrRevoked(t *testing.T) {
+	source := generateFleet(0)
+	drained, draining, revoked := newWorker("a", "a", 0), newWorker("b", "b", 0.5), newWorker("c", "c", 0.5)
+	drained.Status.Draining, draining.Status.Draining, draining.ReplicaCount = true, true, 1
+	revoked.Status.Liveness, revoked.Revoked = pb.Liveness_LIVENESS_DEAD, true
+	source.nodes.Workers = []*pb.WorkerInfo{drained, draining, revoked}
+	assert.Equal(t, "1 draining 1 drained 1 revoked", fetchPage(t, startDashboard(t, source), http.StatusOK).FindAll(".legend")[0].GetText())
+}

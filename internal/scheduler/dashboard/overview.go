@@ -109,7 +109,7 @@ func listLaggingNodes(workers []worker, gateways []*pb.GatewayInfo, snapshot uin
 		laggingNodes = append(laggingNodes, laggingNode{name, isWorker, applied, snapshot - min(applied, snapshot)})
 	}
 	for _, current := range workers {
-		if current.GetLagging() && current.Condition != conditionDead {
+		if current.GetLagging() && current.GetStatus().GetLiveness() != pb.Liveness_LIVENESS_DEAD {
 			addNode(current.GetName(), true, current.GetApplied())
 		}
 	}

@@ -23,11 +23,13 @@ const (
 	conditionUnreachable = "unreachable"
 	conditionStarting    = "starting"
 	conditionLagging     = "lagging"
+	conditionRevoked     = "revoked"
+	conditionDrained     = "drained"
 	conditionDraining    = "draining"
 	conditionHealthy     = "healthy"
 )
 
-var conditions = []string{conditionHealthy, conditionDraining, conditionLagging, conditionStarting, conditionUnreachable, conditionFaulty, conditionSuspect, conditionDead}
+var conditions = []string{conditionHealthy, conditionDraining, conditionDrained, conditionLagging, conditionStarting, conditionUnreachable, conditionFaulty, conditionSuspect, conditionDead, conditionRevoked}
 
 // worker is a pb.WorkerInfo with derived values.
 type worker struct {
@@ -60,6 +62,10 @@ func (w worker) HasRate() bool { return w.IsDownloading() && w.DownloadRate != n
 
 func getCondition(info *pb.WorkerInfo) string {
 	switch status := info.GetStatus(); {
+	case info.GetRevoked():
+		return conditionRevoked
+	case status.GetDraining() && info.GetReplicaCount() == 0:
+		return conditionDrained
 	case status.GetLiveness() == pb.Liveness_LIVENESS_DEAD:
 		return conditionDead
 	case status.GetLiveness() == pb.Liveness_LIVENESS_SUSPECT:

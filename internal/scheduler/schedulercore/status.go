@@ -29,6 +29,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
+	status.CountingChunks = now-l.startedAt < l.settings.RepairDelay && !l.planner.IsIdle()
 	status.Archive, status.Parts = l.describeArchive(now), l.describeParts(now)
 	l.countNodes(status, now)
 	status.OriginProblem = cmp.Or(l.planner.ExplainOrigin(), l.explainUnreadableObject())

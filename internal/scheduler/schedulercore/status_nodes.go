@@ -67,7 +67,7 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 		tracker, usage := l.workers.byName[worker.Name()], worker.Usage()
 		info := &pb.WorkerInfo{
 			Name: worker.Name(), Operator: worker.Operator(), Spec: worker.Spec(), Status: worker.ToStatus(),
-			Lagging: tracker.isLagging, Applied: tracker.applied,
+			Lagging: tracker.isLagging, Applied: tracker.applied, Revoked: c.state.IsRevoked(worker.Name()),
 			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: getRetiredBytes(usage),
 			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
 		}

@@ -2903,8 +2903,10 @@ type GetStatusResponse struct {
 	ServesLostHistory bool `protobuf:"varint,220,opt,name=serves_lost_history,json=servesLostHistory,proto3" json:"serves_lost_history,omitempty"`
 	// A cluster with the same CA, of which a worker has recently been refused. It has proven that the cluster existed.
 	RefusedClusterId string `protobuf:"bytes,221,opt,name=refused_cluster_id,json=refusedClusterId,proto3" json:"refused_cluster_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A new leader has yet to review every chunk, so chunks_below_floor and unavailable_chunks may be too low.
+	CountingChunks bool `protobuf:"varint,230,opt,name=counting_chunks,json=countingChunks,proto3" json:"counting_chunks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -3257,6 +3259,13 @@ func (x *GetStatusResponse) GetRefusedClusterId() string {
 		return x.RefusedClusterId
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetCountingChunks() bool {
+	if x != nil {
+		return x.CountingChunks
+	}
+	return false
 }
 
 type PartsStatus struct {
@@ -3949,6 +3958,7 @@ type WorkerInfo struct {
 	DownloadRate *float64 `protobuf:"fixed64,12,opt,name=download_rate,json=downloadRate,proto3,oneof" json:"download_rate,omitempty"`
 	// As in GetStatusResponse.faulty_workers.
 	Problem       string `protobuf:"bytes,13,opt,name=problem,proto3" json:"problem,omitempty"`
+	Revoked       bool   `protobuf:"varint,14,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4072,6 +4082,13 @@ func (x *WorkerInfo) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *WorkerInfo) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 type GatewayInfo struct {
@@ -5346,7 +5363,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xbf\x0f\n" +
+	"\x10GetStatusRequest\"\xe9\x0f\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -5398,7 +5415,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0frelayed_workers\x18\xd3\x01 \x01(\rR\x0erelayedWorkers\x12.\n" +
 	"\x12detouring_gateways\x18\xd4\x01 \x03(\tR\x11detouringGateways\x12/\n" +
 	"\x13serves_lost_history\x18\xdc\x01 \x01(\bR\x11servesLostHistory\x12-\n" +
-	"\x12refused_cluster_id\x18\xdd\x01 \x01(\tR\x10refusedClusterIdJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\xb3\x01\n" +
+	"\x12refused_cluster_id\x18\xdd\x01 \x01(\tR\x10refusedClusterId\x12(\n" +
+	"\x0fcounting_chunks\x18\xe6\x01 \x01(\bR\x0ecountingChunksJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\xb3\x01\n" +
 	"\vPartsStatus\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x12%\n" +
 	"\x0ewaiting_reason\x18\x02 \x01(\tR\rwaitingReason\x12!\n" +
@@ -5450,7 +5468,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"schedulers\x18\x01 \x03(\v2\x1c.chunksched.v1.SchedulerInfoR\n" +
 	"schedulers\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.chunksched.v1.WorkerInfoR\aworkers\x126\n" +
-	"\bgateways\x18\x03 \x03(\v2\x1a.chunksched.v1.GatewayInfoR\bgateways\"\xdd\x03\n" +
+	"\bgateways\x18\x03 \x03(\v2\x1a.chunksched.v1.GatewayInfoR\bgateways\"\xf7\x03\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -5467,7 +5485,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	" \x01(\rR\freplicaCount\x12%\n" +
 	"\x0edownload_count\x18\v \x01(\rR\rdownloadCount\x12(\n" +
 	"\rdownload_rate\x18\f \x01(\x01H\x00R\fdownloadRate\x88\x01\x01\x12\x18\n" +
-	"\aproblem\x18\r \x01(\tR\aproblemB\x10\n" +
+	"\aproblem\x18\r \x01(\tR\aproblem\x12\x18\n" +
+	"\arevoked\x18\x0e \x01(\bR\arevokedB\x10\n" +
 	"\x0e_download_rate\"\xa7\x01\n" +
 	"\vGatewayInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
