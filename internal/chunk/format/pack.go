@@ -77,6 +77,9 @@ func packTable(archive *zip.Writer, table Table, directory fs.FS, fileName strin
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
+	if len(prefix) == 0 && TrimCompressionExtension(fileName) != fileName {
+		return errors.New("it is truncated: a compressed file has a header, even if it has no rows")
+	}
 	content := io.NopCloser(buffered)
 	if table.Format == JSONLines && IsCompressed(prefix) {
 		if content, err = NewDecompressor(buffered, prefix); err != nil {
