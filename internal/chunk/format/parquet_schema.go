@@ -60,12 +60,14 @@ func ReadSchema(file *io.SectionReader, format pb.ChunkFormat) (Schema, error) {
 
 func decodeSchemaTree(footer []byte) (SchemaNode, error) {
 	var metadata struct {
-		Schema []parquet.SchemaElement `thrift:"2,required"`
+		Schema    []parquet.SchemaElement `thrift:"2,required"`
+		KeyValues []parquet.KeyValue      `thrift:"5,optional"`
 	}
 	if _, err := DecodeThrift(footer, &metadata); err != nil || len(metadata.Schema) == 0 {
 		return SchemaNode{}, newParquetError("its schema is empty or cannot be decoded: %.200v", err)
 	}
 	root, _, err := parseSchemaTree(metadata.Schema, 0)
+	root.annotateDurations(metadata.KeyValues)
 	return root, err
 }
 
@@ -79,6 +81,8 @@ func (s Schema) ComputeHash() uint64 {
 type SchemaNode struct {
 	*parquet.SchemaElement
 	Children []SchemaNode
+	// durationType is empty unless the Arrow schema makes the column a duration.
+	durationType string
 }
 
 // parseSchemaTree takes the subtree at the start of elements, which are in depth-first order.
@@ -132,6 +136,8 @@ func (n SchemaNode) describeValue() string {
 		}
 		slices.Sort(fields)
 		return "STRUCT<" + strings.Join(fields, ", ") + ">"
+	case n.durationType != "":
+		return n.durationType
 	case integerTypeNames[annotation] != "":
 		return integerTypeNames[annotation]
 	case annotation != "":

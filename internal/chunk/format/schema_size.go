@@ -27,7 +27,7 @@ func (s Schema) EstimateSize() (size int) {
 
 // estimateSize predicts Schema.EstimateSize without building the descriptions.
 func (n SchemaNode) estimateSize() int {
-	size := estimateFieldSize(n.Name, n.GetAnnotation())
+	size := estimateFieldSize(n.Name, n.GetAnnotation()) + len(n.durationType)
 	for _, child := range n.Children {
 		size += child.estimateSize()
 	}

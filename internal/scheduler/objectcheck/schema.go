@@ -50,7 +50,7 @@ func (c *Checker) checkSchema(ctx context.Context, check *schedulercore.TableChe
 		return 0, err
 	}
 	hash := schema.ComputeHash()
-	if check.StatedSchemaHash != 0 && check.StatedSchemaHash != hash {
+	if check.StatedSchemaHash != 0 && check.StatedSchemaHash != hash && check.StatedSchemaHash != schema.ComputeHashWithoutDurations() {
 		return 0, fmt.Errorf("%w: its schema_hash is that of another schema; omit it, or run `chunk manifest` again", errOtherContents)
 	}
 	if check.ComparesSchema {

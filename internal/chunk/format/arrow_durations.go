@@ -1,0 +1,110 @@
+package format
+
+import (
+	"encoding/base64"
+	"regexp"
+	"slices"
+
+	flatbuffers "github.com/google/flatbuffers/go"
+	parquet "github.com/parquet-go/parquet-go/format"
+)
+
+// Parquet stores a duration as a plain INT64. Only the Arrow schema in the footer's metadata has its unit.
+
+const (
+	arrowSchemaKey = "ARROW:schema"
+	// arrowPrefixSize covers the continuation marker and the length of an IPC message.
+	arrowPrefixSize = 8
+	// These are offsets in the vtables of Arrow's Message.fbs and Schema.fbs.
+	arrowMessageHeader, arrowSchemaFields                  = 8, 6
+	arrowFieldTypeCode, arrowFieldType, arrowFieldChildren = 8, 10, 14
+	arrowDurationUnit                                      = 4
+
+	arrowDurationTypeCode, arrowDefaultDurationUnit = 18, 1
+)
+
+var (
+	// durationTypeNames is indexed by Arrow's TimeUnit.
+	durationTypeNames   = [...]string{"DURATION(unit=SECONDS)", "DURATION(unit=MILLIS)", "DURATION(unit=MICROS)", "DURATION(unit=NANOS)"}
+	durationTypePattern = regexp.MustCompile(`DURATION\(unit=[A-Z]+\)`)
+)
+
+// ComputeHashWithoutDurations returns the hash that the manifests and clients of v0.4.0 state.
+func (s Schema) ComputeHashWithoutDurations() uint64 {
+	physical := Schema{}
+	for name, columnType := range s {
+		physical[name] = durationTypePattern.ReplaceAllLiteralString(columnType, "INT64")
+	}
+	return physical.ComputeHash()
+}
+
+// annotateDurations ignores an Arrow schema that is invalid or has other leaves than n.
+func (n *SchemaNode) annotateDurations(metadata []parquet.KeyValue) {
+	index := slices.IndexFunc(metadata, func(entry parquet.KeyValue) bool { return entry.Key == arrowSchemaKey })
+	if index < 0 {
+		return
+	}
+	leaves := n.appendLeaves(nil)
+	if names := decodeArrowLeaves(metadata[index].Value, len(leaves)); len(names) == len(leaves) {
+		for index, leaf := range leaves {
+			if leaf.Type.V == parquet.Int64 {
+				leaf.durationType = names[index]
+			}
+		}
+	}
+}
+
+func (n *SchemaNode) appendLeaves(leaves []*SchemaNode) []*SchemaNode {
+	for index := range n.Children {
+		if child := &n.Children[index]; len(child.Children) == 0 {
+			leaves = append(leaves, child)
+		} else {
+			leaves = child.appendLeaves(leaves)
+		}
+	}
+	return leaves
+}
+
+// decodeArrowLeaves returns the type of each leaf that is a duration, and "" for the others. It
+// returns nil for an invalid schema, or one with over maxCount leaves.
+func decodeArrowLeaves(encoded string, maxCount int) (names []string) {
+	defer func() {
+		if recover() != nil { // The library does not check offsets.
+			names = nil
+		}
+	}()
+	message, err := base64.StdEncoding.DecodeString(encoded)
+	if err != nil || len(message) < arrowPrefixSize {
+		return nil
+	}
+	message = message[arrowPrefixSize:]
+	getUnion := func(table flatbuffers.Table, slot flatbuffers.VOffsetT) (member flatbuffers.Table) {
+		table.Union(&member, flatbuffers.UOffsetT(table.Offset(slot)))
+		return member
+	}
+	// Fields can share their children, so only maxCount bounds the traversal.
+	var addLeaves func(table flatbuffers.Table, slot flatbuffers.VOffsetT, depth int) bool
+	addLeaves = func(table flatbuffers.Table, slot flatbuffers.VOffsetT, depth int) bool {
+		offset := flatbuffers.UOffsetT(table.Offset(slot))
+		if offset == 0 || table.VectorLen(offset) == 0 {
+			name := ""
+			if table.GetByteSlot(arrowFieldTypeCode, 0) == arrowDurationTypeCode {
+				duration := getUnion(table, arrowFieldType)
+				name = durationTypeNames[duration.GetInt16Slot(arrowDurationUnit, arrowDefaultDurationUnit)]
+			}
+			names = append(names, name)
+			return len(names) <= maxCount
+		}
+		for index := range table.VectorLen(offset) {
+			position := table.Indirect(table.Vector(offset) + flatbuffers.UOffsetT(index*flatbuffers.SizeUOffsetT))
+			if depth > maxSchemaDepth || !addLeaves(flatbuffers.Table{Bytes: message, Pos: position}, arrowFieldChildren, depth+1) {
+				return false
+			}
+		}
+		return true
+	}
+	if !addLeaves(getUnion(flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)}, arrowMessageHeader), arrowSchemaFields, 0) {
+		return nil
+	}
+	return names
+}
