@@ -8,7 +8,7 @@
 
 **Fix.** The planner decides no change before the leader has validated the footers of each Parquet or ZIP chunk. With parts or such workers it also reads the JSON Lines tables. A chunk in parts needs the origin's attestation or a scheduler's SHA-256. The schedulers' shared hash does not suffice, because it gives the root, which only a whole copy ties to the SHA-256. The results are in the leader's memory, so `Apply` is unchanged.
 
-**Cost.** About three ranged requests for each Parquet chunk or table, beside the downloads, and again after a failover. COST_OF_REWRITE
+**Cost.** About three ranged requests for each Parquet chunk or table, beside the downloads, and again after a failover. A rewrite of 500 MB that the origin attests needs no further read.
 
 **Remains.** The CRC-64/NVME of an attestation comes from the publisher, who is trusted with its datasets and could forge it.
 

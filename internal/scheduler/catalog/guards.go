@@ -97,3 +97,16 @@ func (v Version) WasVisible() bool {
 func (v Version) NeedsRowCheck() bool {
 	return v.phase == Pending && v.needsTableCheck && format.HasSchema(v.Format())
 }
+
+// WasObjectOverwritten reports whether a visible chunk in the range of v has other bytes at its URL. v need not be in the catalog.
+func (d Dataset) WasObjectOverwritten(v Version) bool {
+	for visible := range d.IterateVisibleVersions(v.start, v.end) {
+		if visible.sha256 != v.sha256 && visible.URL() == v.URL() {
+			return true
+		}
+	}
+	return false
+}
+
+// ReplacesOtherBytesAtItsURL is WasObjectOverwritten for a pending version.
+func (v Version) ReplacesOtherBytesAtItsURL() bool { return v.dataset.WasObjectOverwritten(v) }

@@ -59,13 +59,15 @@ func (m *Manager) checkRestoredObject(ctx context.Context, version catalog.Versi
 	}
 	view := m.driver.Lock()
 	isCollected := view.Catalog().IsCollected(version.URL())
+	dataset := view.Catalog().Dataset(version.Dataset().Name())
+	wasOverwritten := !dataset.IsZero() && dataset.WasObjectOverwritten(version)
 	view.Unlock()
 	if isCollected {
 		// Its DELETE may be in flight.
 		return true, errors.New("`origin gc` has collected it")
 	}
-	// The size cannot show that an object was repaired after the backup.
-	check := schedulercore.ObjectCheck{ReadsContents: version.Object() == catalog.ObjectWrong, IsPublished: true}
+	// The size cannot show that an object was repaired or overwritten after the backup.
+	check := schedulercore.ObjectCheck{ReadsContents: wasOverwritten || version.Object() == catalog.ObjectWrong, IsPublished: true}
 	check.Spec, check.KeyField = version.ToSpec(), version.GetKeyField()
 	return m.objects.CheckIsMissing(ctx, check)
 }

@@ -136,12 +136,17 @@ func (l *leader) addObjectResult(step *planner.Step, version placement.Version, 
 	}
 	switch {
 	case !version.IsLive() || result == version.Object() || result == catalog.ObjectUnchecked:
-	case result == catalog.ObjectPresent && (!version.AwaitsObjectCheck() || l.state.NeedsObjectHash(version)):
+	case result == catalog.ObjectPresent && (!version.AwaitsObjectCheck() || l.needsObjectHash(version)):
 		// Another scheduler has already checked the contents, or the size is not enough.
 	case result == catalog.ObjectWrong && version.Phase() == catalog.Pending && !version.Change().IsDecided():
 		message := fmt.Sprintf("chunk %d:%d: %s", version.Start(), version.End(), report.GetError())
 		step.Add(&pb.Operation{Kind: placement.OpFailChange, Change: version.Change().ID(), Message: message})
 	default:
+		if result == catalog.ObjectPresent && version.Object() == catalog.ObjectUnchecked {
+			// The object may have been overwritten since a former version's check. Unlike
+			// an unchecked one, an adopted object does not inherit that, and is hashed once it is visible.
+			step.Add(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: catalog.ObjectAdopted})
+		}
 		step.Add(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: result})
 		return true
 	}

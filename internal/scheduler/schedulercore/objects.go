@@ -111,9 +111,14 @@ func (l *leader) observeObject(version placement.Version) {
 	}
 }
 
+// needsObjectHash does not let a former version's check stand for an object that a correction has overwritten.
+func (l *leader) needsObjectHash(version placement.Version) bool {
+	return l.state.NeedsObjectHash(version) || version.Object() == catalog.ObjectUnchecked && version.ReplacesOtherBytesAtItsURL()
+}
+
 func (l *leader) needsPendingContents(task *objectTask) bool {
 	version := task.version
-	return version.Phase() == catalog.Pending && (!version.HasRoot() || l.state.NeedsObjectHash(version) || task.listMissingValidations()&validationOfSHA256 != 0)
+	return version.Phase() == catalog.Pending && (!version.HasRoot() || l.needsObjectHash(version) || task.listMissingValidations()&validationOfSHA256 != 0)
 }
 
 func (l *leader) getNeededCheck(task *objectTask) checkKind {

@@ -1,0 +1,13 @@
+# A revert or restore published a version whose object was overwritten
+
+**Found by** three independent testers (models).
+
+**Symptom.** After an imported object had got other bytes of the same size, the undo exited 0, and `status` listed no wrong object. The chunk was lost with its holders.
+
+**Cause.** The former version's check stood for the object, so only its size was compared.
+
+**Fix.** If the chunk that is replaced has other bytes at the same URL, the leader hashes the object before the decision, and `restore` before it changes anything. In other cases the leader hashes it once the version is visible, and `status` lists it. It passes through the state of an adopted object, which `Apply` does not mark as verified, so a failover loses nothing. A hash before every revert was rejected: undoing a large import would take hours.
+
+**Cost.** One background read of each imported object that returns within the retention.
+
+**Tests.** `TestCorrectionThatOverwroteItsObjectCannotBeUndone`, `TestRevertedObjectIsHashedAgain`.
