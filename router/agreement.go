@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
@@ -214,11 +213,11 @@ func (s *agreementStream) canReachQuorum(unmatched []vote) bool {
 	return s.countComputingOperators(unmatched)+min(len(unmatched), 1) >= agreementQuorum
 }
 
-// countComputingOperators counts the voters that have an alive worker, and no vote in unmatched.
+// countComputingOperators counts the voters that have a running worker, and no vote in unmatched.
 func (s *agreementStream) countComputingOperators(unmatched []vote) int {
 	return countOperators(slices.DeleteFunc(s.rankReplicas(), func(worker *Worker) bool {
 		hasVoted := slices.ContainsFunc(unmatched, func(other vote) bool { return other.operator == worker.Operator })
-		return hasVoted || worker.Liveness != pb.Liveness_LIVENESS_ALIVE || !slices.Contains(s.votingOperators, worker.Operator)
+		return hasVoted || !s.isRunning(worker) || !slices.Contains(s.votingOperators, worker.Operator)
 	}))
 }
 
@@ -245,6 +244,10 @@ func (s *agreementStream) hasTimedOut(unmatched []vote, elapsed time.Duration) b
 		return elapsed >= settings.HeartbeatInterval
 	}
 	return len(unmatched)+len(s.failures) >= agreementQuorum && elapsed >= settings.AttemptTimeout() && s.countComputingOperators(unmatched) == 0
+}
+
+func (s *agreementStream) isRunning(worker *Worker) bool {
+	return s.query.router.selector.IsRunning(worker, s.query.router.getTime())
 }
 
 func (s *agreementStream) rankReplicas() []*Worker { return s.query.rankReplicas(s.chunk) }
@@ -314,7 +317,7 @@ func (s *agreementStream) canRetry(entry voterFailure) bool {
 		return false
 	}
 	return slices.ContainsFunc(s.rankReplicas(), func(worker *Worker) bool {
-		return worker.Operator == entry.operator && worker.Liveness == pb.Liveness_LIVENESS_ALIVE
+		return worker.Operator == entry.operator && s.isRunning(worker)
 	})
 }
 

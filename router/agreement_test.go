@@ -63,6 +63,7 @@ func TestAgreementDoesNotWaitForAPausedWorker(t *testing.T) {
 				}
 			})
 			r.setWorkerFaults(test.first, test.second, pause)
+			r.cluster.Workers[2].IgnoresProbes.Store(true)
 			_, err := r.runEngine(true)
 			require.ErrorIs(t, err, test.expectedErr)
 		})

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
@@ -12,7 +13,7 @@ import (
 // attemptGroup is what the background attempts of one read share.
 type attemptGroup struct {
 	pool *workerclient.Pool
-	// router is nil unless its selector receives the timeouts of dials.
+	// router is nil unless its selector receives the timeouts of dials, and it checks the paths of silent attempts.
 	router *Router
 	// rank orders the attempts that wait for a connection.
 	rank time.Duration
@@ -87,10 +88,15 @@ func (b *backgroundRun) finishExchange(err error) {
 		awaitHeader = workerclient.Exchange.AwaitHeader
 	}
 	if err == nil {
-		a.connection.AbortOnCancel(b.ctx)
-		err = a.receiveResponse(awaitHeader)
+		ctx, cancel := context.WithCancel(b.ctx)
+		defer cancel()
+		a.connection.AbortOnCancel(ctx)
+		err = b.router.runWatched(a, cancel, func() error { return a.receiveResponse(awaitHeader) })
 	}
 	switch {
+	case errors.Is(err, errStalledPath):
+		a.releaseConnection()
+		a.setFailure(gatewaycore.Unreachable, err)
 	case err == nil && a.isShort && a.response.StatusCode == frames.StatusTooLong:
 		a.releaseConnection()
 		a.isShort = false

@@ -90,6 +90,12 @@ func (r *Router) dialUnlessStalled(ctx context.Context, target workerclient.Targ
 
 // dialDetour fails with the error of the worker's own paths.
 func (r *Router) dialDetour(ctx context.Context, target workerclient.Target, worker *Worker) (*workerclient.Connection, error) {
+	if _, isStalled := r.stalledPaths.Load(target.Name); isStalled {
+		// A handshake can succeed on an own path that drops large packets.
+		if connection, err := r.dialForwarders(ctx, target, worker); err == nil {
+			return connection, nil
+		}
+	}
 	var ownError error
 	connection, err := hedge.Race(ctx, 2, detourStagger, func(ctx context.Context, index int, _ func()) (connection *workerclient.Connection, err error) {
 		if index == 1 {
@@ -111,7 +117,11 @@ func (r *Router) dialForwarders(ctx context.Context, target workerclient.Target,
 	}
 	plain, err := r.dialer.Dial(ctx, workerdial.Target{Name: target.Name, Forwarders: r.listForwarders(worker)})
 	if err == nil {
-		return workerclient.Handshake(ctx, plain, target, r.credentials.QueryTLS(target.Name))
+		connection, err := workerclient.Handshake(ctx, plain, target, r.credentials.QueryTLS(target.Name))
+		if err == nil {
+			connection.IsForwarded = true
+		}
+		return connection, err
 	}
 	if !errors.Is(ctx.Err(), context.Canceled) {
 		r.failedDetours.Store(target.Name, true)

@@ -88,7 +88,7 @@ func (r *Router) forwardDial(ctx context.Context, name string) (net.Conn, error)
 	if worker == nil {
 		return nil, fmt.Errorf("no worker has the name %q", name)
 	}
-	return r.dialer.Dial(ctx, workerdial.Target{Name: name, Address: worker.Address, Relays: worker.ListRelays()})
+	return r.dialer.DialForCaller(ctx, workerdial.Target{Name: name, Address: worker.Address, Relays: worker.ListRelays()})
 }
 
 // workerIndex finds the workers of the newest snapshot by name.

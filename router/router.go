@@ -90,6 +90,8 @@ type Router struct {
 	relays atomic.Pointer[pb.RelayList]
 	// failedDetours holds the names of the workers that no forwarder has just reached.
 	failedDetours sync.Map
+	// pathChecks maps a worker's name to its *pathCheck. stalledPaths holds the names whose own paths have failed one.
+	pathChecks, stalledPaths sync.Map
 	// joinWatches holds the versions whose incomplete whole copies get test reads.
 	joinWatches sync.Map
 	workerIndex workerIndex

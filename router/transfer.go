@@ -11,6 +11,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 )
 
@@ -147,6 +148,8 @@ type responseBody struct {
 	stream       *replicaStream
 	attempt      *attempt
 	receivedSize int64
+	// creditedSize is the number of bytes of an incomplete TLS record that have counted as progress.
+	creditedSize int
 	// unreadTime is the sum of the times between waits for the worker, of which the last ended at readAt.
 	unreadTime, readAt time.Duration
 	// err is returned by every further Read, because io.ReadFull drops one that comes with bytes.
@@ -154,22 +157,30 @@ type responseBody struct {
 }
 
 func (b *responseBody) Read(buffer []byte) (byteCount int, err error) {
-	switch {
-	case b.err != nil:
-	case b.attempt.connection.HasBufferedBody():
-		byteCount, b.err = b.attempt.connection.Read(buffer)
-		b.stream.read.CountBufferedBytes(byteCount)
-	default:
-		byteCount, b.err = b.awaitBytes(buffer)
+	for b.err == nil && byteCount == 0 && len(buffer) > 0 {
+		if b.attempt.connection.HasBufferedBody() {
+			byteCount, b.err = b.attempt.connection.Read(buffer)
+			b.stream.read.CountBufferedBytes(b.deductCredit(byteCount))
+		} else {
+			byteCount, b.err = b.awaitBytes(buffer)
+		}
 	}
 	b.receivedSize += int64(byteCount)
 	return byteCount, b.err
 }
 
-// awaitBytes measures only the time that it waits for the worker, so the
-// time that a slow caller spends between reads is never a stall.
-func (b *responseBody) awaitBytes(buffer []byte) (int, error) {
-	s, router, connection := b.stream, b.stream.query.router, b.attempt.connection
+// deductCredit returns how many of byteCount bytes of the body have not counted as progress before.
+func (b *responseBody) deductCredit(byteCount int) int {
+	creditedCount := min(byteCount, b.creditedSize)
+	b.creditedSize -= creditedCount
+	return byteCount - creditedCount
+}
+
+// awaitBytes measures only the time that it waits for the worker, so the time that a slow caller
+// spends between reads is never a stall. It returns zero and nil if only a part of a TLS record has arrived.
+func (b *responseBody) awaitBytes(buffer []byte) (byteCount int, err error) {
+	// The body of a frame is always buffered.
+	s, router, connection := b.stream, b.stream.query.router, b.attempt.connection.(*workerclient.Connection)
 	startedAt := router.getTime()
 	if err := s.checkQueryEnd(startedAt); err != nil {
 		return 0, err
@@ -177,18 +188,29 @@ func (b *responseBody) awaitBytes(buffer []byte) (int, error) {
 	if router.selector.Snapshot().IsRevoked(b.attempt.worker.Name) {
 		return 0, errRevokedWorker
 	}
-	// An engine's first bytes come with the header. It may then compute for any time between two writes.
-	deadline, timeout := s.query.deadline, s.read.StallTimeout()
-	if s.target.kind != kindEngine || b.receivedSize == 0 {
-		deadline = min(deadline, startedAt+timeout)
-	}
+	timeout, socketCount := s.read.StallTimeout(), connection.GetReceivedCount()
 	connection.AbortOnCancel(s.ctx)
-	connection.SetDeadline(router.startedAt.Add(deadline))
-	byteCount, err := connection.Read(buffer)
-	now := router.getTime()
+	if s.target.kind == kindEngine {
+		// An engine may compute for any time between two writes. Its engineStream or agreementStream asks others meanwhile.
+		connection.SetDeadline(s.query.Deadline())
+		err = router.runWatched(b.attempt, connection.Abort, func() (err error) {
+			byteCount, err = connection.Read(buffer)
+			return err
+		})
+	} else {
+		connection.SetDeadline(router.startedAt.Add(min(s.query.deadline, startedAt+timeout)))
+		byteCount, err = connection.Read(buffer)
+	}
+	now, progressSize := router.getTime(), b.deductCredit(byteCount)
 	b.unreadTime, b.readAt = b.unreadTime+startedAt-b.readAt, now
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return byteCount, fmt.Errorf("no data for %s", timeout)
+		// The limit keeps a worker from passing off padding as progress.
+		credit := min(int(connection.GetReceivedCount()-socketCount), workerclient.MaxRecordSize-b.creditedSize)
+		if credit == 0 || s.target.kind == kindEngine {
+			router.startPathCheck(b.attempt.worker)
+			return byteCount, fmt.Errorf("no data for %s", timeout)
+		}
+		b.creditedSize, progressSize, err = b.creditedSize+credit, progressSize+credit, nil
 	}
 	if err != nil && err != io.EOF && b.unreadTime >= workerapi.MinPreemptedStall/2 { //nolint:errorlint // A wrapped EOF is a broken connection.
 		return byteCount, fmt.Errorf("%w: %w", errUnreadResponse, err)
@@ -197,7 +219,7 @@ func (b *responseBody) awaitBytes(buffer []byte) (int, error) {
 		return byteCount, err
 	}
 	remaining := b.attempt.response.ContentLength - b.receivedSize - int64(byteCount)
-	if s.read.ObserveTransfer(byteCount, now-startedAt, remaining, now) {
+	if s.read.ObserveTransfer(progressSize, now-startedAt, remaining, now) {
 		return byteCount, s.findReplacement(now)
 	}
 	return byteCount, nil

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -31,9 +32,10 @@ func (r *Router) IsVersionBlocked(version uint64) bool {
 	return r.selector.IsVersionBlocked(version, r.getTime())
 }
 
-// newProbe returns an attempt that asks for the worker's health endpoint.
+// newProbe returns an attempt that asks for the worker's health endpoint. The request and its answer each fill a packet.
 func newProbe(worker *Worker) *attempt {
-	return &attempt{worker: worker, request: httpcodec.Request{Method: http.MethodGet, URI: workerapi.ProbePath}}
+	padding := []httpcodec.Field{{Name: workerapi.PaddingField, Value: strings.Repeat("0", workerapi.PaddingSize)}}
+	return &attempt{worker: worker, request: httpcodec.Request{Method: http.MethodGet, URI: workerapi.ProbePath, Fields: padding}}
 }
 
 // sweepConnections closes expired idle connections, and deletes obsolete TLS sessions, until ctx ends.
@@ -54,19 +56,33 @@ func (r *Router) deleteObsoleteSessions() {
 	for worker := range current.Workers() {
 		isMember[worker.Name] = true
 	}
+	for name := range r.stalledPaths.Range {
+		if !isMember[name.(string)] {
+			r.stalledPaths.Delete(name)
+		}
+	}
 	r.credentials.DeleteSessions(pki.RoleWorker, func(name string) bool { return !isMember[name] })
 }
 
-// probeWorker reports whether the worker answers its health endpoint with 200.
+// probeWorker reports whether the worker's own paths work.
 func (r *Router) probeWorker(ctx context.Context, worker *Worker) bool {
+	isReachable := r.runProbe(ctx, r.pool, worker)
+	if isReachable {
+		r.stalledPaths.Delete(worker.Name)
+	}
+	return isReachable
+}
+
+// runProbe reports whether the worker's health endpoint sends a whole answer with status 200.
+func (r *Router) runProbe(ctx context.Context, pool *workerclient.Pool, worker *Worker) bool {
 	probe := newProbe(worker)
 	ctx, cancel := context.WithTimeout(ctx, r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
-	hasFinished := probe.runExchange(ctx, r.pool)
+	hasFinished := probe.runExchange(ctx, pool)
 	if !hasFinished || probe.response == nil {
 		return false
 	}
 	defer probe.releaseConnection()
 	probe.drainBody(ctx)
-	return probe.response.StatusCode == http.StatusOK
+	return probe.response.StatusCode == http.StatusOK && ctx.Err() == nil
 }

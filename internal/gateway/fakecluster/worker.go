@@ -50,6 +50,8 @@ type Worker struct {
 	ReadCount atomic.Int64
 	// InventoryMutex delays the answers with the inventory while a test holds it.
 	InventoryMutex sync.Mutex
+	// IgnoresProbes leaves probes unanswered, as a paused process does.
+	IgnoresProbes atomic.Bool
 
 	cluster     *Cluster
 	chooseFault atomic.Pointer[func(version uint64) Fault]
@@ -59,7 +61,7 @@ type Worker struct {
 func (c *Cluster) startWorker(name string) *Worker {
 	worker := &Worker{Name: name, cluster: c}
 	mux := http.NewServeMux()
-	mux.HandleFunc(workerapi.ProbePath, func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc(workerapi.ProbePath, worker.serveProbe)
 	mux.HandleFunc(workerapi.InventoryPath, worker.serveInventory)
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}/{operation}", worker.serveRead)
 	worker.Address = pkitest.ServeConfigured(c.t, c.identities.Issue(pki.RoleWorker, name).ServerTLS(pki.RoleGateway), mux, func(server *http.Server) { frames.Register(server, nil) })
@@ -71,6 +73,13 @@ func (c *Cluster) SetFaults(choose func(worker *Worker, version uint64) Fault) {
 	for _, worker := range c.Workers {
 		worker.chooseFault.Store(new(func(version uint64) Fault { return choose(worker, version) }))
 	}
+}
+
+func (w *Worker) serveProbe(writer http.ResponseWriter, request *http.Request) {
+	if w.IgnoresProbes.Load() {
+		<-request.Context().Done()
+	}
+	workerapi.ServeProbe(writer, request)
 }
 
 func (w *Worker) serveInventory(writer http.ResponseWriter, _ *http.Request) {

@@ -44,6 +44,8 @@ type Read struct {
 	// sampleBytes of its answer have taken sampleTime since the last throughput sample.
 	sampleBytes int64
 	sampleTime  time.Duration
+	// hasPredictedEnd means that a sample has shown that answer to end within another window.
+	hasPredictedEnd bool
 	// A slow winner, of which there have been replacementCount, is kept until replaceableAt.
 	replaceableAt    time.Duration
 	replacementCount int
@@ -103,7 +105,7 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	}
 	r.exhausted = true
 	// A restart is faster than the repair of a replaced version. An agreement decides for all its voters.
-	if r.isReplaced() && r.request.Operator == "" && !r.isComputing() && r.output.TryRestart() {
+	if r.isReplaced() && r.request.Operator == "" && !r.isComputing(now) && r.output.TryRestart() {
 		r.failRead(ErrRestart)
 		return
 	}
@@ -130,10 +132,10 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	}
 }
 
-// isComputing reports whether an engine of an alive worker has the request.
-func (r *Read) isComputing() bool {
+// isComputing reports whether an engine of a running worker has the request.
+func (r *Read) isComputing(now time.Duration) bool {
 	return r.request.Engine && slices.ContainsFunc(r.candidates, func(entry candidate) bool {
-		return entry.state == candidatePending && entry.worker.Liveness == pb.Liveness_LIVENESS_ALIVE
+		return entry.state == candidatePending && r.selector.IsRunning(entry.worker, now)
 	})
 }
 
@@ -300,7 +302,7 @@ func (r *Read) reinstateDuringSilence(now time.Duration) (hasReinstated bool) {
 }
 
 func (r *Read) acceptWinner(index int, now time.Duration) {
-	r.winner, r.sampleBytes, r.sampleTime = index, 0, 0
+	r.winner, r.sampleBytes, r.sampleTime, r.hasPredictedEnd = index, 0, 0, false
 	r.discountedUntil = now
 	winner := &r.candidates[index]
 	if !r.request.Engine {
@@ -362,10 +364,14 @@ func (r *Read) getAttemptDeadline(entry *candidate) time.Duration {
 	if entry.state != candidatePending {
 		return timeline.Never
 	}
-	if r.request.Engine && (entry.worker.Liveness == pb.Liveness_LIVENESS_ALIVE || !r.hasCandidate(candidateExcluded)) {
+	deadline := entry.startedAt + r.selector.Snapshot().Settings().AttemptTimeout()
+	switch {
+	case !r.request.Engine:
+		return deadline
+	case entry.worker.Liveness == pb.Liveness_LIVENESS_ALIVE || !r.hasCandidate(candidateExcluded):
 		return timeline.Never
 	}
-	return entry.startedAt + r.selector.Snapshot().Settings().AttemptTimeout()
+	return max(deadline, r.selector.getRunningUntil(entry.worker.ID))
 }
 
 // NextDeadline returns the time at which Tick is next due, or Never.

@@ -42,7 +42,9 @@ type workerHealth struct {
 	// Until reachableUntil, a read that the worker has served outweighs the leader's
 	// suspicion, which may only mean that its site is cut off from the schedulers.
 	reachableUntil time.Duration
-	refusals       refusalScore
+	// Until runningUntil, a probe that the worker has answered outweighs that suspicion for an engine's request.
+	runningUntil time.Duration
+	refusals     refusalScore
 	// pendingCount is the number of attempts without an answer yet.
 	pendingCount int32
 	failureCount uint8
@@ -205,6 +207,25 @@ func (s *Selector) hasRecentCompletion(id uint32, now time.Duration) bool {
 	defer s.mutex.Unlock()
 	reachableUntil := s.workers[id].reachableUntil
 	return reachableUntil > 0 && now < reachableUntil+s.Snapshot().Settings().SilenceTimeout()
+}
+
+// RecordResponse takes a worker's answer to a probe, over any path.
+func (s *Selector) RecordResponse(id uint32, now time.Duration) {
+	s.updateHealth(id, func(health workerHealth) workerHealth {
+		health.runningUntil = now + s.Snapshot().Settings().AttemptTimeout()
+		return health
+	})
+}
+
+// IsRunning reports whether the worker is alive, or has answered this gateway's probe within an attempt timeout.
+func (s *Selector) IsRunning(worker *snapshot.Worker, now time.Duration) bool {
+	return worker.Liveness == pb.Liveness_LIVENESS_ALIVE || now < s.getRunningUntil(worker.ID)
+}
+
+func (s *Selector) getRunningUntil(id uint32) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.workers[id].runningUntil
 }
 
 // recordOverload lowers the worker's share of the reads. Overload is not a reason to eject.

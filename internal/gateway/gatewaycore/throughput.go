@@ -16,9 +16,9 @@ const (
 	// longSlowdownFactor applies to a transfer that needs more than an attempt timeout or a
 	// quarter of the query's remaining time, and lateSlowdownFactor to one that would miss the deadline.
 	longSlowdownFactor, lateSlowdownFactor = 2, 1.25
-	// minExpectedThroughput is the least that an unmeasured replica is expected to send, in
+	// MinExpectedThroughput is the least that an unmeasured replica is expected to send, in
 	// bytes per second, so that slow workers cannot make themselves the standard.
-	minExpectedThroughput = 1 << 20
+	MinExpectedThroughput = 1 << 20
 	// sampleSize is the number of bytes after which a transfer's throughput is
 	// sampled, unless half a heartbeat interval of waiting comes first.
 	sampleSize = 4 << 20
@@ -31,17 +31,17 @@ const (
 // throughputAverage is a moving geometric mean, which one outlier cannot drag
 // far. Concurrent updates may lose a sample.
 type throughputAverage struct {
-	// logRatioBits is the logarithm of the mean over minExpectedThroughput.
+	// logRatioBits is the logarithm of the mean over MinExpectedThroughput.
 	logRatioBits atomic.Uint64
 }
 
 func (a *throughputAverage) getMean() float64 {
-	return minExpectedThroughput * math.Exp(math.Float64frombits(a.logRatioBits.Load()))
+	return MinExpectedThroughput * math.Exp(math.Float64frombits(a.logRatioBits.Load()))
 }
 
 func (a *throughputAverage) addSample(throughput float64) {
 	mean := math.Float64frombits(a.logRatioBits.Load())
-	a.logRatioBits.Store(math.Float64bits(mean + (math.Log(throughput/minExpectedThroughput)-mean)/throughputSamples))
+	a.logRatioBits.Store(math.Float64bits(mean + (math.Log(throughput/MinExpectedThroughput)-mean)/throughputSamples))
 }
 
 // CountBufferedBytes records bytes of the winner's answer for which the driver did not wait.
@@ -68,8 +68,11 @@ func (r *Read) ObserveTransfer(byteCount int, waited time.Duration, remaining in
 	if id := r.candidates[r.winner].worker.ID; throughput < trickleBytesPerSecond && !r.selector.hasRecentCompletion(id, now) {
 		r.selector.RecordUnansweredRead(id, r.request.Chunk.Version)
 	}
-	// A new request does not pay for an answer that ends within another window.
-	isWorthReplacing := isWindowFull && float64(remaining) > throughput*window.Seconds()
+	// A new request does not pay for an answer that ends within another window. That
+	// prediction is trusted once, because a worker that keeps slowing down repeats it.
+	isEnding := remaining == 0 || !r.hasPredictedEnd && float64(remaining) <= throughput*window.Seconds()
+	r.hasPredictedEnd = r.hasPredictedEnd || isWindowFull && isEnding
+	isWorthReplacing := isWindowFull && !isEnding
 	r.requiredSpeedup = r.chooseRequiredSpeedup(float64(remaining)/throughput, now)
 	isSlow := isWorthReplacing && now >= r.replaceableAt && r.findFasterCandidate(now) != nil
 	r.selector.throughput.addSample(throughput)
@@ -92,7 +95,7 @@ func (r *Read) chooseRequiredSpeedup(remainingSeconds float64, now time.Duration
 func (r *Read) findFasterCandidate(now time.Duration) (best *candidate) {
 	r.refreshCandidates()
 	required := r.requiredSpeedup * r.candidates[r.winner].throughput
-	typical := max(r.selector.throughput.getMean(), minExpectedThroughput)
+	typical := max(r.selector.throughput.getMean(), MinExpectedThroughput)
 	if r.requiredSpeedup < slowdownFactor {
 		// Beside so long a transfer, a measurement of every replica costs little.
 		typical = math.MaxFloat64

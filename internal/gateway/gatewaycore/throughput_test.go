@@ -93,3 +93,25 @@ func TestLongTransferMeasuresOtherReplicas(t *testing.T) {
 		assert.True(t, h.ObserveTransfer(throughput, time.Second, 100*int64(throughput), h.now))
 	}
 }
+
+func TestDeceleratingWorkerIsReplaced(t *testing.T) {
+	h := startSlowRead(t)
+	assert.False(t, h.ObserveTransfer(64_000, time.Second, 36_000, h.now))
+	assert.True(t, h.ObserveTransfer(23_000, time.Second, 13_000, h.now))
+}
+
+func TestStallsOnACongestedLinkExcludeNoReplica(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	selector := gatewaycore.NewSelector(fleet, "")
+	h := startRead(selector, fleet, 1, 0)
+	// Each transfer receives bytes for 5 s, and then stalls before its first proof is complete.
+	for range 3 {
+		require.True(t, h.finish(len(h.attempts)-1, gatewaycore.Succeeded))
+		h.now += 5*time.Second + h.StallTimeout()
+		h.FailTransfer(gatewaycore.Broken, false, h.now)
+	}
+	require.NoError(t, h.err)
+	h.now = h.NextDeadline()
+	h.Tick(h.now)
+	assert.True(t, h.finish(3, gatewaycore.Succeeded))
+}

@@ -33,7 +33,8 @@ func (r *Read) discountTransfer(now time.Duration) (elapsed time.Duration) {
 func (r *Read) FailTransfer(outcome Outcome, progressed bool, now time.Duration) {
 	r.active = true
 	winner := &r.candidates[r.winner]
-	winner.stalledTime += r.discountTransfer(now)
+	// Bytes that complete no proof have been arriving for the rest of that time.
+	winner.stalledTime += min(r.discountTransfer(now), r.StallTimeout())
 	if progressed {
 		r.restartRetryPeriod()
 		r.expireExclusions()

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxRecordSize is the largest TLS 1.3 record on the wire.
-	maxRecordSize = 5 + 16<<10 + 256
+	// MaxRecordSize is the largest TLS 1.3 record on the wire.
+	MaxRecordSize = 5 + 16<<10 + 256
 	// readAheadSize is the body size from which the socket is read in large units.
 	readAheadSize = 64 << 10
 	// acknowledgementTimeout allows three retransmissions at a round trip of 80 ms.
@@ -30,7 +30,10 @@ var codecs = sync.Pool{New: func() any { return new(httpcodec.Codec) }}
 // Connection carries one request at a time: Send, AwaitHeader, ReadResponse,
 // Read and Release, in that order. Only Abort may be called concurrently.
 type Connection struct {
-	socket  *socket.Conn
+	// IsForwarded is for the dial function to set, if another node has dialed the worker.
+	IsForwarded bool
+
+	socket  countingSocket
 	secured *tls.Conn
 	plain   net.Conn
 	// multiplexer, if not nil, replaces the methods for an exchange.
@@ -55,14 +58,29 @@ type Connection struct {
 	writeDeadline time.Time
 }
 
+// countingSocket counts the bytes that crypto/tls has read.
+type countingSocket struct {
+	*socket.Conn
+	receivedCount int64
+}
+
+func (s *countingSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	s.receivedCount += int64(count)
+	return count, err
+}
+
+// GetReceivedCount returns the number of bytes from the socket, including those of an incomplete TLS record.
+func (c *Connection) GetReceivedCount() int64 { return c.socket.receivedCount }
+
 // Handshake takes ownership of a connection from package workerdial.
 func Handshake(ctx context.Context, plain net.Conn, target Target, config *tls.Config) (*Connection, error) {
-	c, connectedAt := &Connection{socket: socket.Wrap(plain), plain: plain}, time.Now()
+	c, connectedAt := &Connection{socket: countingSocket{Conn: socket.Wrap(plain)}, plain: plain}, time.Now()
 	if target.IsShort {
 		config = config.Clone()
 		config.NextProtos = []string{frames.Protocol, "http/1.1"}
 	}
-	c.secured = tls.Client(c.socket, config)
+	c.secured = tls.Client(&c.socket, config)
 	if err := c.secured.HandshakeContext(ctx); err != nil {
 		c.Abort()
 		return nil, err
@@ -71,7 +89,7 @@ func Handshake(ctx context.Context, plain net.Conn, target Target, config *tls.C
 	c.roundTrip = c.getRoundTrip()
 	if c.secured.ConnectionState().NegotiatedProtocol == frames.Protocol {
 		c.multiplexer = newMultiplexer(c.secured)
-		setAcknowledgementTimeout(c.plain, acknowledgementTimeout)
+		socket.SetAcknowledgementTimeout(c.plain, acknowledgementTimeout)
 	}
 	return c, nil
 }
@@ -182,7 +200,7 @@ func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
 	for {
 		count, err := c.codec.Read(buffer[byteCount:])
 		byteCount += count
-		if err != nil || byteCount == len(buffer) || c.socket.Buffered() < maxRecordSize {
+		if err != nil || byteCount == len(buffer) || c.socket.Buffered() < MaxRecordSize {
 			return byteCount, err
 		}
 	}

@@ -39,7 +39,7 @@ func runSimulatedPool(t *testing.T, run func(*testing.T, *simulatedPool)) {
 				return nil, errRefused
 			}
 			plain, _ := net.Pipe()
-			return &Connection{socket: socket.Wrap(plain), handshakeDuration: p.roundTrip, roundTrip: p.roundTrip}, nil
+			return &Connection{socket: countingSocket{Conn: socket.Wrap(plain)}, handshakeDuration: p.roundTrip, roundTrip: p.roundTrip}, nil
 		})
 		defer p.Close()
 		run(t, p)

@@ -191,18 +191,33 @@ func (p *Pool) CloseIdle(target Target, limit time.Time) {
 	}
 }
 
+// CloseWorker closes the idle connections of the named worker, and its shared ones once their calls have ended.
+func (p *Pool) CloseWorker(name string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for target, worker := range p.workers {
+		if target.Name == name {
+			p.closeExpired(worker, 0)
+		}
+	}
+}
+
+func (p *Pool) closeExpired(worker *workerPool, idleTimeout time.Duration) {
+	for len(worker.idle) > 0 && time.Since(worker.idle[0].idleSince) >= idleTimeout {
+		p.closeOldest(worker)
+	}
+	if worker.shared != nil && time.Since(worker.shared.idleSince) >= idleTimeout {
+		p.closeShared(worker)
+	}
+}
+
 // CloseExpired closes the connections that have been idle for idleTimeout, and
 // frees the state of workers that are left with none.
 func (p *Pool) CloseExpired(idleTimeout time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for target, worker := range p.workers {
-		for len(worker.idle) > 0 && time.Since(worker.idle[0].idleSince) >= idleTimeout {
-			p.closeOldest(worker)
-		}
-		if worker.shared != nil && time.Since(worker.shared.idleSince) >= idleTimeout {
-			p.closeShared(worker)
-		}
+		p.closeExpired(worker, idleTimeout)
 		if !worker.isConnected() && len(worker.waiters) == 0 && time.Since(worker.failedAt) >= idleTimeout {
 			delete(p.workers, target)
 		}

@@ -15,11 +15,11 @@ import (
 // is called. It would otherwise close the connection after one lost keepalive probe, while an engine computes.
 func startAcknowledgementTimeout(connection net.Conn) (clearTimeout func()) {
 	const pollInterval = acknowledgementTimeout / 4
-	setAcknowledgementTimeout(connection, acknowledgementTimeout)
+	socket.SetAcknowledgementTimeout(connection, acknowledgementTimeout)
 	var isCleared atomic.Bool
 	clearOption := sync.OnceFunc(func() {
 		isCleared.Store(true)
-		setAcknowledgementTimeout(connection, 0)
+		socket.SetAcknowledgementTimeout(connection, 0)
 	})
 	timer := time.AfterFunc(pollInterval, func() {
 		for !isCleared.Load() && hasUnacknowledgedBytes(connection) {
@@ -37,15 +37,6 @@ func startAcknowledgementTimeout(connection net.Conn) (clearTimeout func()) {
 func hasUnacknowledgedBytes(connection net.Conn) bool {
 	_, queuedCount := socket.MeasureSendQueue(connection)
 	return queuedCount > 0
-}
-
-// setAcknowledgementTimeout makes the kernel close the connection once sent bytes have
-// been unacknowledged for timeout. Zero restores the default. It fails only on a
-// closed socket, which the next read reports.
-func setAcknowledgementTimeout(connection net.Conn, timeout time.Duration) {
-	socket.ControlDescriptor(connection, func(descriptor int) {
-		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-	})
 }
 
 // getRoundTrip returns the kernel's shortest sample, which excludes the scheduling delays of both processes.

@@ -12,5 +12,3 @@ func startAcknowledgementTimeout(net.Conn) (clearTimeout func()) { return func()
 
 // getRoundTrip returns an upper bound.
 func (c *Connection) getRoundTrip() time.Duration { return c.handshakeDuration }
-
-func setAcknowledgementTimeout(net.Conn, time.Duration) {}

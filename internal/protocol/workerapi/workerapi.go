@@ -26,6 +26,9 @@ const (
 	QuerySuffix   = "/query"
 	InventoryPath = "/v1/inventory"
 	ProbePath     = "/healthz"
+	// A probe with PaddingField gets a body of PaddingSize bytes, which a link that drops large packets does not deliver.
+	PaddingField = "Chunksched-Padding"
+	PaddingSize  = 2 << 10
 
 	FromParameter = "from"
 	ToParameter   = "to"

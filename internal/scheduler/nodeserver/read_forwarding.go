@@ -35,7 +35,7 @@ func (s *Service) NewReadForwarder(node relay.Node, dialer *workerdial.Dialer) *
 		if target.Name == "" {
 			return nil, fmt.Errorf("no alive worker has the name %q", name)
 		}
-		connection, err := dialer.Dial(ctx, target)
+		connection, err := dialer.DialForCaller(ctx, target)
 		if err != nil {
 			return nil, err
 		}

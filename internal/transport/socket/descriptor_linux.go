@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,4 +56,13 @@ func Duplicate(connection net.Conn) (duplicate net.Conn) {
 		}
 	})
 	return duplicate
+}
+
+// SetAcknowledgementTimeout makes the kernel close the connection once sent bytes have
+// been unacknowledged for timeout. Zero restores the default. It fails only on a
+// closed socket, which the next read reports.
+func SetAcknowledgementTimeout(connection net.Conn, timeout time.Duration) {
+	ControlDescriptor(connection, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
 }

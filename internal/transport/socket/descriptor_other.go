@@ -2,7 +2,10 @@
 
 package socket
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // IsClosedByPeer returns false, because only Linux has POLLRDHUP.
 func IsClosedByPeer(net.Conn) bool { return false }
@@ -12,3 +15,6 @@ func MeasureSendQueue(net.Conn) (acknowledgedCount, queuedCount int64) { return 
 
 // Duplicate returns nil, because only Linux is supported.
 func Duplicate(net.Conn) net.Conn { return nil }
+
+// SetAcknowledgementTimeout has no effect, because only Linux has TCP_USER_TIMEOUT.
+func SetAcknowledgementTimeout(net.Conn, time.Duration) {}

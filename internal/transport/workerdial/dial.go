@@ -22,6 +22,9 @@ import (
 // stagger is the time after which the next path is tried beside a silent one.
 const stagger = 250 * time.Millisecond
 
+// forwardedLinkTimeout leaves a read the time for another detour within its attempt timeout.
+const forwardedLinkTimeout = 8 * time.Second
+
 // ErrNoPath means that a target has neither an address nor a relay.
 var ErrNoPath = errors.New("it has no address that other nodes can dial")
 
@@ -71,6 +74,18 @@ func (d *Dialer) Dial(ctx context.Context, target Target) (net.Conn, error) {
 		return nil, &net.OpError{Op: "dial", Net: "relay", Err: cmp.Or(ctx.Err(), errors.New(strings.ReplaceAll(err.Error(), "\n", "; ")))}
 	}
 	return connection, nil
+}
+
+// DialForCaller is Dial for a forwarder. The connection ends once its link has been silent for
+// forwardedLinkTimeout, because the caller sees only its own link to the forwarder.
+func (d *Dialer) DialForCaller(ctx context.Context, target Target) (net.Conn, error) {
+	connection, err := d.Dial(ctx, target)
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		// It fails only on a closed socket, which the first read reports.
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: forwardedLinkTimeout / 2, Interval: time.Second})
+		socket.SetAcknowledgementTimeout(tcp, forwardedLinkTimeout)
+	}
+	return connection, err
 }
 
 func (d *Dialer) listPaths(target Target) (paths []path) {

@@ -91,6 +91,7 @@ func New(config Config) (*Server, error) {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == workerapi.ProbePath {
+		workerapi.ServeProbe(writer, request)
 		return
 	}
 	response := &response{server: s, writer: writer, request: request, status: http.StatusOK}
