@@ -14,7 +14,9 @@ func (w *worker) createQueryServer(uploadLimit float64) (err error) {
 	w.queryServer, err = queryserver.New(queryserver.Config{
 		Store: w.store, UploadLimit: uploadLimit, QueryCapacity: w.config.QueryCapacity, EngineURL: w.config.EngineURL,
 		OnCorrupt: w.reportCorruption, GetCaller: getCaller, WaitPeerBudget: w.waitPeerBudget, FinishPeerUpload: w.finishPeerUpload,
-		GetMaxQueryDuration: func() time.Duration { return w.settings.Load().MaxQueryDuration },
+		GetMaxQueryDuration: func() time.Duration {
+			return max(w.settings.Load().MaxQueryDuration, w.queryDuration.getRemainder(time.Now()))
+		},
 	})
 	return err
 }

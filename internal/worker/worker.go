@@ -50,6 +50,7 @@ type worker struct {
 	route atomic.Pointer[pb.WorkerRoute]
 	// settings lets a query read the core's settings without mutex.
 	settings         atomic.Pointer[settings.Settings]
+	queryDuration    queryDurationLimit
 	metrics          metrics
 	revokedNodes     atomic.Pointer[[]string]
 	archivedSequence atomic.Uint64
@@ -260,7 +261,10 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 		}
 		if update.GetHeartbeat() == nil {
 			w.settings.Store(new(w.core.GetSettings()))
-			revoked, hasRevoked = w.core.GetRevokedNodes()
+			if revoked, hasRevoked = w.core.GetRevokedNodes(); hasRevoked {
+				// The settings are then the committed ones.
+				w.queryDuration.setDuration(w.core.GetSettings().MaxQueryDuration, w.core.GetSettings().GraceWindow, time.Now())
+			}
 		}
 		w.observeRoute(update)
 		w.logCondition()
