@@ -10,6 +10,6 @@
 
 Requiring the floor for the repeated join would fail reads whenever one holder of a lost join is absent. Two colluding operators, which also decide an engine query, can still force it if all holders of a part stay away for the whole wait.
 
-**Cost.** If a lost join's parts were deleted, and only one operator's copy returns, reads fail until the floor is rebuilt.
+Until that join, gateways [read the lost parts from those copies](recovered-catalog-names-deleted-parts.md).
 
 **Tests.** `TestOneOperatorsWholeCopyRetiresNoParts`, `TestWholeCopyInTheLastCycleOfARecoveryRetiresNoParts`, `TestWholeCopiesOfTwoOperatorsReplaceDeletedParts`.

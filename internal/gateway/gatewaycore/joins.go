@@ -8,7 +8,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// joinTable holds the newest pb.JoinList, and which of its whole copies have passed a test read.
+// joinTable holds the newest pb.JoinList, and which of its whole copies it calls complete or have passed a test read.
 type joinTable struct {
 	mutex sync.Mutex
 	// joiners is keyed by version.
@@ -25,7 +25,13 @@ func (t *joinTable) replaceList(list *pb.JoinList) {
 	defer t.mutex.Unlock()
 	joiners := map[uint64][]joiner{}
 	for _, join := range list.GetJoins() {
+		for _, id := range join.GetHolders() {
+			joiners[join.GetVersion()] = append(joiners[join.GetVersion()], joiner{id, true})
+		}
 		for _, id := range join.GetWorkers() {
+			if slices.Contains(join.GetHolders(), id) {
+				continue
+			}
 			isComplete := slices.Contains(t.joiners[join.GetVersion()], joiner{id, true})
 			joiners[join.GetVersion()] = append(joiners[join.GetVersion()], joiner{id, isComplete})
 		}
@@ -33,7 +39,7 @@ func (t *joinTable) replaceList(list *pb.JoinList) {
 	t.joiners = joiners
 }
 
-// ListJoiners returns the workers whose whole copy of a version in parts has passed a test read, and those that are building one.
+// ListJoiners returns the workers whose whole copy of a version in parts is known to be complete, and those that are building one.
 func (s *Selector) ListJoiners(version uint64) (complete, incomplete []*snapshot.Worker) {
 	newest := s.Snapshot()
 	s.joins.mutex.Lock()

@@ -2,6 +2,7 @@ package schedulercore
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,26 +11,26 @@ import (
 )
 
 // This file tells gateways where whole copies are being built. An engine query then needs
-// neither the commit that lists them, nor their whole floor.
+// neither the commit that lists them, nor their whole floor, and neither does the read of a lost part.
 
 // maxListedJoins bounds the message. Queries of a further version wait for the end of its join.
 const maxListedJoins = 1 << 14
 
 // listJoins returns nil if there is none.
 func (c *Core) listJoins() *pb.JoinList {
-	if !c.state.HasEngines() || c.state.IsRestoring() {
+	if c.state.IsRestoring() {
 		return nil
 	}
 	var joins []*pb.Join
 	for version := range c.state.SplitVersions() {
-		join := &pb.Join{Version: version.ID()}
+		join := &pb.Join{Version: version.ID(), Holders: listFallbackHolders(version)}
 		for replica := range version.Replicas() {
 			isJoining := replica.State() == placement.Assigned || replica.State() == placement.Confirmed
 			if worker := replica.Worker(); isJoining && worker.Spec().GetHasEngine() {
 				join.Workers = append(join.Workers, worker.ID())
 			}
 		}
-		if len(join.Workers) > 0 && len(joins) < maxListedJoins {
+		if len(join.Workers)+len(join.Holders) > 0 && len(joins) < maxListedJoins {
 			joins = append(joins, join)
 		}
 	}
@@ -37,6 +38,19 @@ func (c *Core) listJoins() *pb.JoinList {
 		return nil
 	}
 	return &pb.JoinList{Joins: joins}
+}
+
+// listFallbackHolders returns pb.Join.Holders. A recovery can bring back parts that were deleted after a join.
+func listFallbackHolders(version placement.Version) (holders []uint32) {
+	for replica := range version.Replicas() {
+		if isCompleteCopy(replica) && replica.Worker().IsEligible() {
+			holders = append(holders, replica.Worker().ID())
+		}
+	}
+	if holders == nil || !slices.ContainsFunc(version.Parts(), func(part placement.Version) bool { return part.CountEligible(placement.Listed) == 0 }) {
+		return nil
+	}
+	return holders
 }
 
 // pushJoins sends the current list to each of streams that lacks it.

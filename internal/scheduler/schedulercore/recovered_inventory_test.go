@@ -202,3 +202,21 @@ func TestWorkerOfV030LearnsEveryNameOfARevokedOperator(t *testing.T) {
 	assert.Contains(t, h.workers[0].lastAssignment.GetRevokedNodes(), "bob.first")
 	assert.False(t, h.machine.State().IsRevoked("alice.first"))
 }
+
+func TestGatewaysLearnOfWholeCopiesWhosePartsAreLost(t *testing.T) {
+	h, _ := startRecoveryOfSplitChunk(t)
+	h.restartWithCopies(3, 9)
+	h.runFor(3 * time.Minute)
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
+	h.restartWithCopies(0, 1, 1)
+	h.workers[0].findings.Complete = []uint64{1}
+	h.runFor(time.Minute)
+	require.True(t, h.getVersion().HasParts())
+	var holders []uint32
+	for _, update := range h.gatewayUpdates {
+		for _, join := range update.GetJoins().GetJoins() {
+			holders = join.GetHolders()
+		}
+	}
+	assert.Equal(t, []uint32{h.getRecord(0).ID()}, holders)
+}

@@ -2702,9 +2702,11 @@ func (x *JoinList) GetJoins() []*Join {
 }
 
 type Join struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Workers       []uint32               `protobuf:"varint,2,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Workers []uint32               `protobuf:"varint,2,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	// While a part has no listed replica on an eligible worker, the workers whose whole copies are complete.
+	Holders       []uint32 `protobuf:"varint,3,rep,packed,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2749,6 +2751,13 @@ func (x *Join) GetVersion() uint64 {
 func (x *Join) GetWorkers() []uint32 {
 	if x != nil {
 		return x.Workers
+	}
+	return nil
+}
+
+func (x *Join) GetHolders() []uint32 {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -4719,10 +4728,11 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05joins\x18\a \x01(\v2\x17.chunksched.v1.JoinListH\x00R\x05joinsB\b\n" +
 	"\x06update\"5\n" +
 	"\bJoinList\x12)\n" +
-	"\x05joins\x18\x01 \x03(\v2\x13.chunksched.v1.JoinR\x05joins\":\n" +
+	"\x05joins\x18\x01 \x03(\v2\x13.chunksched.v1.JoinR\x05joins\"T\n" +
 	"\x04Join\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\aworkers\x18\x02 \x03(\rR\aworkers\"=\n" +
+	"\aworkers\x18\x02 \x03(\rR\aworkers\x12\x18\n" +
+	"\aholders\x18\x03 \x03(\rR\aholders\"=\n" +
 	"\x0eUpdateFragment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xfb\x06\n" +
