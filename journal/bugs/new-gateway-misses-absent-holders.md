@@ -5,7 +5,7 @@
 - **Fix:** The roster archives each worker's address and operator. Within the retention of a recovery, the welcome names the workers without an inventory. The gateway requests each one's inventory once, and a read without another candidate waits for those requests, within its retry period.
 - **Trust:** The inventory is the worker's claim, as it is for the schedulers. Reads are proven, and the operator comes from the archive. Only versions of an earlier epoch are kept, [within a limit](false-inventories-hide-absent-holders.md).
 - **Workers of v0.3.0** have no inventory endpoint, so a tester (a model) showed that a new gateway still missed them. One that refuses the path is now tried last for each version below its floor. Such a read can take many attempts, and would otherwise fail.
-- **Tests:** `TestGatewayThatStartsAfterARecoveryReadsFromAHolderThatMissedIt`, `TestReadWaitsForTheInventoriesOfAbsentWorkers`, `TestAbsentWorkerWithoutAnInventoryIsTriedForAVersionBelowItsFloor`.
+- **Tests:** `TestGatewayThatStartsAfterARecoveryReadsFromAHolderThatMissedIt`, `TestReadWaitsForTheInventoriesOfAbsentWorkers`, `TestAbsentWorkerWithoutAnInventoryIsTriedForAVersionBelowItsFloor`, `TestNewGatewayReadsFromAReleasedHolderThatMissedARecovery`.
 
 These were rejected without being built:
 

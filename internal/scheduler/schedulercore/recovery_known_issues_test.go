@@ -1,0 +1,165 @@
+package schedulercore_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// These tests show open bugs; see journal/bugs/open-faults-of-recoveries.md.
+
+func TestLeasesAreRenewedThroughoutAnArchiveOutage(t *testing.T) {
+	for name, injectFault := range map[string]func(h *harness){
+		"workers restart": func(h *harness) {
+			h.setWorkersSilent(true)
+			h.runFor(time.Minute)
+			h.restartWorkers()
+		},
+		"workers are cut off": func(h *harness) {
+			h.setWorkersSilent(true)
+			h.runFor(time.Minute)
+			h.setWorkersSilent(false)
+		},
+		"workers are replaced": func(h *harness) {
+			for index := range 3 {
+				h.addWorkers(1)
+				h.workers[index].isSilent = true
+				h.runFor(5 * time.Minute)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testenv.ExpectFailure(t, "no lease is renewed")
+			h := newHarness(t, 4)
+			h.reportFromGateway(0)
+			h.archiveErr = errors.New("timeout")
+			h.runFor(10 * time.Second)
+			require.True(t, h.isLeaseRenewed())
+			injectFault(h)
+			h.runFor(time.Minute)
+			require.True(t, h.isLeaseRenewed(), "no lease is renewed")
+		})
+	}
+}
+
+func (h *harness) setWorkersSilent(isSilent bool) {
+	for _, worker := range h.workers {
+		worker.isSilent = isSilent
+	}
+}
+
+func buildCorrection(base uint64) *pb.ChangeRequest {
+	chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/2", Size: 10, Sha256: strings.Repeat("b", 64), Root: strings.Repeat("b", 64), Format: jsonLines}
+	return &pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}, BasedOn: &base}
+}
+
+// decideCorrection publishes version 1, and decides its correction by version 2. The archive is then stalled.
+func decideCorrection(t *testing.T) *harness {
+	h := newHarness(t, 3)
+	h.submitChunk(1, nil)
+	h.completeChunk()
+	h.submitRequest(buildCorrection(h.machine.State().Number()))
+	h.runFor(time.Second)
+	h.isArchiveStalled = true
+	for _, worker := range h.workers {
+		worker.findings.Complete = []uint64{2}
+	}
+	h.runFor(3 * time.Second)
+	require.True(t, h.machine.State().Version(2).Change().IsDecided())
+	return h
+}
+
+// publishCorrection ends the stall of decideCorrection.
+func (h *harness) publishCorrection() {
+	h.isArchiveStalled = false
+	h.runFor(3 * time.Second)
+	require.Equal(h.t, catalog.Visible, h.machine.State().Version(2).Phase())
+}
+
+// finishRecovery restarts every worker with a copy of each of versionIDs.
+func (h *harness) finishRecovery(versionIDs ...uint64) {
+	h.isArchiveStalled = false
+	h.restartWithCopies(0, len(h.workers), versionIDs...)
+	for second := 0; second < 60 && h.machine.State().IsRestoring(); second++ {
+		h.runFor(time.Second)
+	}
+}
+
+func TestRecoveryPublishesNoCorrectionWithoutAHolder(t *testing.T) {
+	testenv.ExpectFailure(t, "visible without a copy")
+	h := decideCorrection(t)
+	h.recoverFromArchive()
+	h.finishRecovery(1)
+	require.NotEqual(t, catalog.Visible, h.machine.State().Version(2).Phase(), "the correction is visible without a copy")
+}
+
+func TestFillPublishesNoChunkWithoutAHolder(t *testing.T) {
+	testenv.ExpectFailure(t, "visible without a copy")
+	h := newHarness(t, 3)
+	h.submitChunk(1, nil)
+	h.completeChunk()
+	h.acceptLoss()
+	h.finishRecovery()
+	isPublished := !h.machine.State().IsRestoring() && h.getVersion().Phase() == catalog.Visible
+	require.False(t, isPublished && h.getVersion().CountEligible(placement.Listed) == 0, "the chunk is visible without a copy")
+}
+
+func TestRecoveryKeepsTheBaseOfAnUnarchivedPublication(t *testing.T) {
+	testenv.ExpectFailure(t, "a valid base is refused")
+	h := decideCorrection(t)
+	archived := h.encodeBackup()
+	h.publishCorrection()
+	request := buildCorrection(h.machine.State().Number())
+	request.Add[0].Sha256, request.Add[0].Url = strings.Repeat("c", 64), "http://origin.test/3"
+	resolveRequest := func() error {
+		_, err := h.machine.State().Catalog().ResolveChange(request, "publisher", h.machine.State().Number())
+		return err
+	}
+	require.NoError(t, resolveRequest())
+	h.restoreBackup(archived)
+	h.finishRecovery(1, 2)
+	require.NoError(t, resolveRequest(), "a valid base is refused")
+}
+
+func TestRecoveryKeepsTheSnapshotsOfTheRetention(t *testing.T) {
+	testenv.ExpectFailure(t, "the snapshot has expired")
+	h := decideCorrection(t)
+	number := h.machine.State().Number()
+	h.publishCorrection()
+	require.LessOrEqual(t, h.machine.Outline().HistoryStart(), number)
+	h.recoverFromArchive()
+	h.finishRecovery(1, 2)
+	require.LessOrEqual(t, h.machine.Outline().HistoryStart(), number, "the snapshot has expired")
+}
+
+func TestRepeatedRecoveriesPostponeNoExpiry(t *testing.T) {
+	testenv.ExpectFailure(t, "still retained")
+	h := decideCorrection(t)
+	h.publishCorrection()
+	for range 6 {
+		h.recoverFromArchive()
+		h.finishRecovery(2)
+		h.runFor(h.machine.State().Retention() / 2)
+	}
+	require.True(t, h.getVersion().IsZero() || h.getVersion().Phase() == catalog.Expired, "the replaced version is still retained after three retentions")
+}
+
+func TestRecoveryKeepsTheUsageOfTheOpenHour(t *testing.T) {
+	testenv.ExpectFailure(t, "usage is lost")
+	h := newHarness(t, 1)
+	h.runFor(10 * time.Minute)
+	encodeUsage := func() string {
+		return h.machine.State().GetWorkerUsage("worker-0", "worker-0", &pb.GetUsageRequest{}, h.readWallClock().UnixMilli()).String()
+	}
+	require.Contains(t, encodeUsage(), "uptime_seconds")
+	h.recoverFromArchive()
+	require.Contains(t, encodeUsage(), "uptime_seconds", "ten minutes of usage is lost")
+}

@@ -1,0 +1,13 @@
+# Open faults of recoveries and of the fence
+
+**Found by** independent testers (models) of the archive, of histories, and of the issues on record. None gives a wrong answer. Each test is expected to fail. No fix was built: the table says what was considered.
+
+| symptom | cause | why it is open | test |
+| --- | --- | --- | --- |
+| A recovery publishes a decided correction whose copies are lost. | The epoch's first record publishes each decision, before any inventory. | That is in `Apply`. Withdrawing the decision is unsafe, because gateways may have served it. It needs evidence from the nodes, and a new command version. | `TestRecoveryPublishesNoCorrectionWithoutAHolder` |
+| A fill lists a chunk that no worker has until its download ends. | The first snapshot waits for no download. | Hiding the chunk would give partial answers. Waiting would leave every other chunk unserved, for as long as the downloads take. | `TestFillPublishesNoChunkWithoutAHolder` |
+| A base from the last moment before a recovery is refused. | The archive has the decision and not the publication, which is repeated with a later stamp. | The lost number is unknown, so accepting the base could overwrite unseen data. The archive must get the number before gateways do. | `TestRecoveryKeepsTheBaseOfAnUnarchivedPublication` |
+| `snapshot=N` expires at a recovery. | `Apply` starts the history again. | Because of the previous row, the recovered catalog cannot rebuild every earlier snapshot. | `TestRecoveryKeepsTheSnapshotsOfTheRetention` |
+| Recoveries more frequent than the retention stop all deletions. | `Apply` starts every retention again. | The archive does not say when a version was replaced. | `TestRepeatedRecoveriesPostponeNoExpiry` |
+| A recovery loses up to an hour of `usage`. | `Apply` moves only whole hours to the catalog. | No command closes an hour early, and a leader's own record of it would be counted twice. | `TestRecoveryKeepsTheUsageOfTheOpenHour` |
+| In an outage of the archive, a pause of most workers or their replacement ends all leases. | A vote expires with its lease, and the roster has at most one unarchived update. | A publication does not wait for a worker whose lease has expired, so resuming its vote could confirm a rewound leader. `archivemodel` must be extended first. | `TestLeasesAreRenewedThroughoutAnArchiveOutage` |
