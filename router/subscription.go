@@ -23,6 +23,8 @@ func (s *subscription) handleEvent(event func(now time.Duration)) {
 	now := getTime()
 	// A report that this event sends must count as later than any suspension so far.
 	s.suspension.measureSuspension(s.published.Load().View, now)
+	// Any event may send a report, whose window must have its own reads.
+	s.reads.drainCounts(s.core.CountReads)
 	event(now)
 	s.timer.Reset(s.core.NextDeadline() - getTime())
 	s.publishView()
@@ -47,12 +49,7 @@ func (s *subscription) publishView() {
 	}
 }
 
-func (s *subscription) runTimers() {
-	s.handleEvent(func(now time.Duration) {
-		s.reads.drainCounts(s.core.CountReads)
-		s.core.Tick(now)
-	})
-}
+func (s *subscription) runTimers() { s.handleEvent(s.core.Tick) }
 
 // Connected implements controlstream.Handler.
 func (s *subscription) Connected() { s.handleEvent(s.core.StreamOpened) }
@@ -65,8 +62,6 @@ func (s *subscription) Received(update *pb.GatewayUpdate) {
 			s.stream.Reconnect()
 			return
 		}
-		// Frequent changes trigger reports that keep postponing the timer.
-		s.reads.drainCounts(s.core.CountReads)
 		if list := update.GetHeartbeat().GetRelays(); list != nil {
 			s.relays.Store(list)
 		}
