@@ -1,4 +1,4 @@
-"""Writes files of one row into the directory argv[1]. In one, pyarrow infers the type null."""
+"""Writes files of one row into the directory argv[1]. One has columns of type null."""
 
 import sys
 
@@ -12,4 +12,7 @@ ROWS: dict[str, tuple[int, str | int | None, list[str]]] = {
     "text": (2, "text", ["tag"]),
 }
 for name, (key, memo, tags) in ROWS.items():
-    pq.write_table(pa.table({"key": [key], "memo": [memo], "tags": [tags]}), f"{sys.argv[1]}/{name}.parquet")
+    pq.write_table(
+        pa.table({"key": [key], "memo": [memo], "tags": [tags]}),
+        f"{sys.argv[1]}/{name}.parquet",
+    )
