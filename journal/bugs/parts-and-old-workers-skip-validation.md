@@ -8,7 +8,12 @@
 
 **Fix.** The planner decides no change before the leader has validated the footers of each Parquet or ZIP chunk. With parts or such workers it also reads the JSON Lines tables. A chunk in parts needs the origin's attestation or a scheduler's SHA-256. The schedulers' shared hash does not suffice, because it gives the root, which only a whole copy ties to the SHA-256. The results are in the leader's memory, so `Apply` is unchanged.
 
-**Cost.** About three ranged requests for each Parquet chunk or table, beside the downloads, and again after a failover. A rewrite of 500 MB that the origin attests needs no further read.
+**Cost.** About three ranged requests for each Parquet chunk or table, beside the downloads, and again after a failover. The table has a rewrite of 500 MB in parts, in six minutes of `scenarios/fathom.yaml` without its events (seed 1, 35 rewrites). The simulator does not model the footers, and real processes were not timed.
+
+| `origin_checksums` | v0.4.0, median and worst | now |
+| --- | --- | --- |
+| true | 1.7 s, 2.0 s | 1.7 s, 2.0 s |
+| false | 1.7 s, 2.0 s | 8.3 s, 14.1 s |
 
 **Remains.** The CRC-64/NVME of an attestation comes from the publisher, who is trusted with its datasets and could forge it.
 
