@@ -189,7 +189,7 @@ func (s *agreementStream) acceptNextBlock() error {
 // recoverFromFailure returns nil if a further operator has joined the chunk's parts, and has been asked.
 func (s *agreementStream) recoverFromFailure(unmatched []vote) error {
 	cause := s.newError(unmatched)
-	if errors.Is(cause, ErrUnavailable) && s.tryRestart() {
+	if !errors.Is(cause, ErrRejected) && s.ctx.Err() == nil && s.tryRestart() {
 		return gatewaycore.ErrRestart
 	}
 	askedCount := countOperators(s.rankReplicas()) - len(s.listUnaskedOperators())

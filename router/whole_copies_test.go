@@ -149,3 +149,21 @@ func TestReadOfFailingWholeCopiesContinuesOnRetiredParts(t *testing.T) {
 		})
 	}
 }
+
+func TestEngineQueryRestartsIfTheCopiesOfAReplacedVersionCannotAgree(t *testing.T) {
+	r, query, _ := pinParts(t)
+	r.cluster.SetFaults(func(worker *fakecluster.Worker, version uint64) (fault fakecluster.Fault) {
+		if version == wholeVersion && worker == r.cluster.Workers[0] {
+			fault.Alter = func(data []byte) []byte { return append(data, '!') }
+		}
+		return fault
+	})
+	r.cluster.ReplaceJoiningChunk(wholeVersion, 1, 2)
+	r.pinNewest()
+	var answer string
+	require.NoError(t, query.RunWithRestart(t.Context(), func(query *router.Query) (err error) {
+		answer, err = readWholeAnswer(query.OpenEngine(t.Context(), query.Snapshot().Lookup(fakecluster.Dataset, partsStart), partsStart, partsEnd, router.EngineRequest{}))
+		return err
+	}))
+	assert.Equal(t, fmt.Sprintln(r.cluster.Snapshot().LastVersion(), partsStart, partsEnd, ""), answer)
+}

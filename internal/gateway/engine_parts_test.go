@@ -28,7 +28,7 @@ func TestEngineQueryRestartsIfALaterChunkIsReplacedBeforeItsJoin(t *testing.T) {
 }
 
 // Each key has a whole copy 100 ms after its publication, but every snapshot has one chunk in parts.
-// As the planner ensures, a chunk is replaced only once two operators have whole copies, which no earlier snapshot lists.
+// The planner delays each replacement for the join. Here two operators have whole copies by then, which no earlier snapshot lists.
 func TestEngineQueryEndsUnderContinuousCorrections(t *testing.T) {
 	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "2s", "heartbeat_interval": "2s"})
 	joining := cluster.PutChunkInParts(0, 5, 10)

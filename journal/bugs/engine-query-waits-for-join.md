@@ -9,13 +9,15 @@
 **Fix.**
 
 - Each scheduler sends its gateways the workers that are joining each version. That list is outside the snapshot, so `Apply` and the checksums are unchanged. While a query waits, the gateway makes test reads of those copies, and takes the complete ones as replicas. If an engine fails, the query waits for the next joiner.
-- While any worker has an engine, a change is not decided before two operators have whole copies of what it removes, unless a download of that join has failed. A restart for a cancelled join no longer counts toward the limit of three.
+- While any worker has an engine, a change is not decided during the join of what it removes, for up to `repair_delay`, unless a download of that join has failed or downloads are paused. A restart for a cancelled join no longer counts toward the limit of three.
 - Such joins continue during `pause downloads`.
+
+**A first attempt** let the change wait only for two copies, and without a timeout. An independent tester (a model) broke it three times. The change cancelled the third copy, so one crash aborted a started answer. A copy on a worker without an engine counted, and the query got `no_agreement` instead of a restart. And workers of v0.4.0 pause a join, so a revert never ended during `pause downloads`. `TestStalledJoinDelaysADeletionOnlyWithinALimit` and `TestEngineQueryRestartsIfTheCopiesOfAReplacedVersionCannotAgree` cover those.
 
 **Rejected.** Never splitting a chunk in a fleet with an engine is simpler. But one volunteer's engine would then slow every large correction sevenfold, and `--parts=true` would mean nothing.
 
-**Cost.** In a fleet with an engine, a second correction or a revert of a large chunk waits for the join of the first: about 36 s for 500 MB at 50 GB/h. A waiting gateway sends each joiner five test reads a second.
+**Cost.** In a fleet with an engine, a second correction, a revert or a deletion of a large chunk waits for the join of the first: about 36 s for 500 MB at 50 GB/h. A waiting gateway sends each joiner five test reads a second.
 
 **Remains.** If the schedulers stop between a publication and the next cycle, or a joiner fails while they are down, nobody assigns the missing copy. A join still needs its floor of operators to end, so with fewer the parts stay on disk.
 
-**Tests.** `TestEngineQueryNeedsOnlyTheWholeCopiesOfItsAgreement`, `TestEngineQueryAwaitsTheNextJoinerIfOneOfTheFirstFails`, `TestEngineQueryOutlastsAnyNumberOfCancelledJoins`, `TestGatewaysLearnOfEachJoinerWithAnEngine`, `TestRepeatedCorrectionsLeaveEachVersionWholeCopiesForEngines`, `TestJoinForEnginesEndsWhileDownloadsArePaused`. `TestEngineQueryEndsUnderContinuousCorrections` was an expected failure. Its fake scheduler replaced each version without any whole copy, which no gateway can survive. It now replaces it with two, as the planner does.
+**Tests.** `TestEngineQueryNeedsOnlyTheWholeCopiesOfItsAgreement`, `TestEngineQueryAwaitsTheNextJoinerIfOneOfTheFirstFails`, `TestEngineQueryOutlastsAnyNumberOfCancelledJoins`, `TestGatewaysLearnOfEachJoinerWithAnEngine`, `TestRepeatedCorrectionsLeaveEachVersionWholeCopiesForEngines`, `TestJoinForEnginesEndsWhileDownloadsArePaused`. `TestEngineQueryEndsUnderContinuousCorrections` was an expected failure. Its fake scheduler replaced each version without any whole copy, which no gateway can survive. It now replaces it with two, which is fewer than the planner waits for.

@@ -100,6 +100,9 @@ func (p *Planner) ExplainChange(change placement.Change) (readyCount int, reason
 	if change.IsDecided() {
 		return readyCount, "waiting for the archive to store its decision"
 	}
+	if p.changes.wouldCancelAwaitedJoin(change) {
+		return readyCount, "waiting for the whole copies of a chunk that it removes, which engine queries need"
+	}
 	return readyCount, "about to become visible"
 }
 

@@ -50,15 +50,14 @@ func (t *taskTable) isAwaitedJoin(version placement.Version) bool {
 	return t.State.HasEngines() && fleet.IsJoining(version)
 }
 
-// wouldCancelAwaitedJoin reports whether the change must wait until two operators have whole copies of what it removes.
-// Otherwise, under repeated corrections, no version would get any. A join that has failed or has no download delays nothing.
+// wouldCancelAwaitedJoin reports whether the change must wait for the whole copies of what it removes. Otherwise, under
+// repeated corrections, no version would get any, and a running query would have no spare. A join delays
+// nothing once a download has failed, after repair_delay, or during a pause, which earlier releases' workers obey.
 func (t *changeTracker) wouldCancelAwaitedJoin(change placement.Change) bool {
-	const agreementQuorum = 2
-	isConfirmed := func(replica placement.Replica) bool { return replica.State() == placement.Confirmed }
-	return t.State.HasEngines() && slices.ContainsFunc(change.Removes(), func(version placement.Version) bool {
+	return t.State.HasEngines() && !t.Settings.PauseDownloads && slices.ContainsFunc(change.Removes(), func(version placement.Version) bool {
 		task := t.tasks.byVersion[version]
-		return t.tasks.isAwaitedJoin(version) && version.CountOperators(isConfirmed) < min(agreementQuorum, version.Floor()) &&
-			version.CountEligible(placement.Assigned) > 0 && task != nil && len(task.failedOn) == 0 && task.failedRoundCount == 0
+		return fleet.IsJoining(version) && version.CountEligible(placement.Assigned) > 0 && t.State.GetCommitAge(version.VisibleFrom()) < t.Settings.RepairDelay &&
+			task != nil && len(task.failedOn) == 0 && task.failedRoundCount == 0
 	})
 }
 

@@ -28,7 +28,7 @@ func TestRepeatedCorrectionsLeaveEachVersionWholeCopiesForEngines(t *testing.T) 
 	for range 3 {
 		change, successor := h.putWithParts(0)
 		h.runUntilVisible(40, change)
-		assert.GreaterOrEqual(t, len(listWorkers(version, placement.Retired)), 2, "version %d", version.ID())
+		assert.GreaterOrEqual(t, len(listWorkers(version, placement.Retired)), 3, "version %d", version.ID())
 		version = successor
 	}
 }
@@ -40,4 +40,30 @@ func TestJoinForEnginesEndsWhileDownloadsArePaused(t *testing.T) {
 		h.RunCycle(h.NewOperation(placement.OpCancel, version, worker))
 	}
 	h.runUntilJoined(version)
+}
+
+func TestStalledJoinDelaysADeletionOnlyWithinALimit(t *testing.T) {
+	for name, endWait := range map[string]func(h *harness){
+		"pause": func(h *harness) { h.SetSetting("pause_downloads", "true") },
+		"timeout": func(h *harness) {
+			for range 2 {
+				barrier := &pb.Barrier{ElapsedNanoseconds: int64(h.Settings().RepairDelay), ElapsedSince: h.Number()}
+				h.MustRun(&pb.Command{Command: &pb.Command_Barrier{Barrier: barrier}})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, version := newEngineHarness(t)
+			h.runCycles(2)
+			status, err := h.Submit(&pb.ChangeRequest{Replace: []*pb.KeyRange{{Start: 0, End: 10}}, BasedOn: new(h.Number())})
+			require.NoError(t, err)
+			deletion := h.PendingChange(status.GetId())
+			h.runCycles(2)
+			_, reason := h.planner.ExplainChange(deletion)
+			require.Contains(t, reason, "whole copies")
+			endWait(h)
+			h.runUntilVisible(3, deletion)
+			assert.NotEmpty(t, version.Parts(), "the join has not ended")
+		})
+	}
 }
