@@ -24,8 +24,7 @@ const shortRetention = "heartbeat_interval=1s,grace_window=3s,max_query_duration
 // startWithRows starts one gateway and workerCount workers, and publishes revision 0 of 100 rows.
 func (w workspace) startWithRows(workerCount, replicaCount int, settings string) *devCluster {
 	w.t.Helper()
-	// On a fast machine, startReaders would make the chunk hot, and so give it more than replicaCount holders.
-	dev := w.startDev("--workers", strconv.Itoa(workerCount), "--gateways", "1", "--set", "worker_query_capacity=1000000/s", "--set", settings)
+	dev := w.startDev("--workers", strconv.Itoa(workerCount), "--gateways", "1", "--set", settings)
 	w.runCommand("dataset create events --replicas %d", replicaCount)
 	w.putRows(100, 0)
 	return dev
