@@ -97,7 +97,7 @@ func (w *worker) observeRoute(update *pb.WorkerUpdate) {
 	w.requestSave()
 	switch {
 	case route == nil:
-		w.logger.Info("other nodes reach the advertised address, so the tunnels will be closed")
+		w.logger.Info("other nodes reach the advertised address, so the tunnels will be closed after the retention")
 	case len(route.GetRelays()) > 0 && len(previous.GetRelays()) == 0:
 		w.logger.Warn(describeRoute(route))
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/libp2p/go-yamux/v5"
 
@@ -23,8 +24,9 @@ const (
 // tunnelConn is the connection below a worker's tunnel.
 type tunnelConn struct {
 	sessionConn
-	// sentCounts maps the ID of each stream to the address of its sentCount.
-	sentCounts sync.Map
+	// streams maps the ID of each stream to its *tunnelStream.
+	streams sync.Map
+	sizer   frameSizer
 	// waiterCount is the number of deliveries that are being watched.
 	waiterCount atomic.Int64
 }
@@ -33,8 +35,10 @@ type tunnelConn struct {
 func (c *tunnelConn) Write(frame []byte) (int, error) {
 	count, err := c.sessionConn.Write(frame)
 	if len(frame) > frameHeaderSize && frame[frameTypeOffset] == dataFrameType {
-		if sentCount, found := c.sentCounts.Load(binary.BigEndian.Uint32(frame[frameStreamIDOffset:])); found {
-			sentCount.(*atomic.Int64).Add(int64(len(frame) - frameHeaderSize))
+		c.sizer.recordFrame(count, time.Now())
+		if sender, found := c.streams.Load(binary.BigEndian.Uint32(frame[frameStreamIDOffset:])); found {
+			sender.(*tunnelStream).sentCount.Add(int64(len(frame) - frameHeaderSize))
+			sender.(*tunnelStream).wakeWriter()
 		}
 	}
 	return count, err
@@ -56,30 +60,29 @@ type tunnelStream struct {
 	tunnel *tunnelConn
 	// Of the writtenCount bytes that Write has queued, sentCount have reached the tunnel's socket.
 	writtenCount, sentCount atomic.Int64
+	// wakeups has room for one value, which follows each change of isSent.
+	wakeups chan struct{}
 }
 
 func (c *tunnelConn) wrapStream(accepted *yamux.Stream) *tunnelStream {
-	s := &tunnelStream{stream: &stream{inner: accepted}, tunnel: c}
-	c.sentCounts.Store(accepted.StreamID(), &s.sentCount)
+	s := &tunnelStream{stream: &stream{inner: accepted}, tunnel: c, wakeups: make(chan struct{}, 1)}
+	c.streams.Store(accepted.StreamID(), s)
 	s.onClose = func() {
 		s.waitUntilSent(s.writtenCount.Load())
-		c.sentCounts.Delete(accepted.StreamID())
+		c.streams.Delete(accepted.StreamID())
+		s.wakeWriter()
 	}
 	return s
 }
 
-func (s *tunnelStream) Write(data []byte) (int, error) {
-	count, err := s.stream.Write(data)
-	s.writtenCount.Add(int64(count))
-	return count, err
+// isSent is also true once no frame is counted any more.
+func (s *tunnelStream) isSent(byteCount int64) bool {
+	_, isCounted := s.tunnel.streams.Load(s.inner.StreamID())
+	return s.sentCount.Load() >= byteCount || !isCounted || s.inner.Session().IsClosed()
 }
 
-// waitUntilSent also returns once no frame is counted any more.
 func (s *tunnelStream) waitUntilSent(byteCount int64) {
-	socket.PollUntil(func() bool {
-		_, isCounted := s.tunnel.sentCounts.Load(s.inner.StreamID())
-		return s.sentCount.Load() >= byteCount || !isCounted || s.inner.Session().IsClosed()
-	})
+	socket.PollUntil(func() bool { return s.isSent(byteCount) })
 }
 
 // WatchDelivery is that of socket.Conn. A stalled tunnel ends at its keep-alive timeout.

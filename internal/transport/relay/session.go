@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxFrameSize includes a frame's header. It bounds the delay that one stream causes to the others.
+	// maxFrameSize includes a frame's header.
 	maxFrameSize = 64 << 10
 	// maxRecordSize is the payload of a TLS record.
 	maxRecordSize = 16 << 10

@@ -12,6 +12,7 @@ import (
 	"github.com/libp2p/go-yamux/v5"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,7 +22,7 @@ const (
 	// A relay that fails is dialed again after heartbeat_interval / minRedialDivisor, doubled up to maxRedialDoublings times.
 	minRedialDivisor   = 16
 	maxRedialDoublings = 8
-	// An unneeded tunnel stays open for repair_delay / drainDivisor, so that its reads can end.
+	// An unneeded tunnel that no snapshot routes to stays open for repair_delay / drainDivisor, so that its reads can end.
 	drainDivisor = 4
 )
 
@@ -50,6 +51,8 @@ type tunnel struct {
 	isConnected                 bool
 	dialedAt, retryAt, neededAt time.Time
 	failureCount                int
+	// retainedUntil is a retention after the relay was last in the route. Until then, a query can use a snapshot that names it.
+	retainedUntil time.Time
 }
 
 // NewTunnels returns a set that is empty until Run and SetRoute are called.
@@ -104,21 +107,24 @@ func (t *Tunnels) Run(ctx context.Context) {
 	}
 }
 
-// listCandidates includes the relays that the directory has lost, which may only be cut off from the schedulers.
+// listCandidates ends with the route's relays that the directory has lost. They may only be cut off from
+// the schedulers, but must not displace one that the schedulers and all gateways reach.
 func (t *Tunnels) listCandidates() (candidates []*pb.Relay) {
 	if t.route == nil {
 		return nil
 	}
-	for _, relay := range slices.Concat(t.directory, t.route.GetRelays()) {
-		if nodeprotocol.FindRelay(candidates, relay.GetAddress()) == nil && !t.node.Credentials.IsRevoked(relay.GetName()) {
-			candidates = append(candidates, relay)
+	for _, relays := range [][]*pb.Relay{t.directory, t.route.GetRelays()} {
+		for _, relay := range nodeprotocol.RankRelays(t.node.Credentials.Identity().Name, t.site, relays) {
+			if nodeprotocol.FindRelay(candidates, relay.GetAddress()) == nil && !t.node.Credentials.IsRevoked(relay.GetName()) {
+				candidates = append(candidates, relay)
+			}
 		}
 	}
-	return nodeprotocol.RankRelays(t.node.Credentials.Identity().Name, t.site, candidates)
+	return candidates
 }
 
-// reconcileTunnels keeps the first candidates that work, and those of the route: other nodes know
-// no others while the schedulers are down. It returns the time until it is next due.
+// reconcileTunnels keeps the first candidates that work, and those of the present and the retained
+// routes: other nodes know no others while the schedulers are down. It returns the time until it is next due.
 func (t *Tunnels) reconcileTunnels(ctx context.Context, tasks *sync.WaitGroup, now time.Time) (hasChanged bool, delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -142,6 +148,9 @@ func (t *Tunnels) reconcileTunnels(ctx context.Context, tasks *sync.WaitGroup, n
 		entry.neededAt = now
 		if isRouted {
 			entry.retryAt = now.Add(min(entry.retryAt.Sub(now), stagger))
+			if until := now.Add(current.Retention()); until.After(entry.retainedUntil) {
+				entry.retainedUntil = until
+			}
 		}
 		if entry.stop == nil && !now.Before(entry.retryAt) {
 			t.startTunnel(ctx, tasks, entry, relay)
@@ -158,10 +167,14 @@ func (t *Tunnels) reconcileTunnels(ctx context.Context, tasks *sync.WaitGroup, n
 		}
 	}
 	for address, entry := range t.byAddress {
-		if now.Sub(entry.neededAt) > current.RepairDelay/drainDivisor || t.node.Credentials.IsRevoked(entry.relay.GetName()) {
+		isRetained := now.Before(entry.retainedUntil)
+		switch {
+		case !isRetained && now.Sub(entry.neededAt) > current.RepairDelay/drainDivisor || t.node.Credentials.IsRevoked(entry.relay.GetName()):
 			if delete(t.byAddress, address); entry.stop != nil {
 				entry.stop()
 			}
+		case isRetained && entry.stop == nil && !now.Before(entry.retryAt):
+			t.startTunnel(ctx, tasks, entry, entry.relay)
 		}
 	}
 	hasChanged, t.addresses = !slices.Equal(addresses, t.addresses), addresses
@@ -195,6 +208,7 @@ func (t *Tunnels) runTunnel(ctx context.Context, entry *tunnel, relay *pb.Relay)
 		return err
 	}
 	link := &tunnelConn{sessionConn: sessionConn{secured}}
+	socket.LimitUnsentBytes(link.getSocket().Conn, maxUnsentSize)
 	session, err := yamux.Client(link, t.node.newSessionConfig(requestWindow, maxTunnelStreams), nil)
 	if err != nil {
 		return err

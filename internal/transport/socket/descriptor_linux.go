@@ -66,3 +66,10 @@ func SetAcknowledgementTimeout(connection net.Conn, timeout time.Duration) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 }
+
+// LimitUnsentBytes makes a write wait while the kernel holds about size bytes that it has not sent yet.
+func LimitUnsentBytes(connection net.Conn, size int) {
+	ControlDescriptor(connection, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size) // It fails only on a closed socket.
+	})
+}

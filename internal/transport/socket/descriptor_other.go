@@ -18,3 +18,6 @@ func Duplicate(net.Conn) net.Conn { return nil }
 
 // SetAcknowledgementTimeout has no effect, because only Linux has TCP_USER_TIMEOUT.
 func SetAcknowledgementTimeout(net.Conn, time.Duration) {}
+
+// LimitUnsentBytes has no effect, because only Linux is supported.
+func LimitUnsentBytes(net.Conn, int) {}
