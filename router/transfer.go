@@ -150,6 +150,8 @@ type responseBody struct {
 	receivedSize int64
 	// creditedSize is the number of bytes of an incomplete TLS record that have counted as progress.
 	creditedSize int
+	// silentTime is the sum of the waits since the last progress.
+	silentTime time.Duration
 	// unreadTime is the sum of the times between waits for the worker, of which the last ended at readAt.
 	unreadTime, readAt time.Duration
 	// err is returned by every further Read, because io.ReadFull drops one that comes with bytes.
@@ -177,7 +179,7 @@ func (b *responseBody) deductCredit(byteCount int) int {
 }
 
 // awaitBytes measures only the time that it waits for the worker, so the time that a slow caller
-// spends between reads is never a stall. It returns zero and nil if only a part of a TLS record has arrived.
+// spends between reads is never a stall. It returns zero and nil if the wait must continue.
 func (b *responseBody) awaitBytes(buffer []byte) (byteCount int, err error) {
 	// The body of a frame is always buffered.
 	s, router, connection := b.stream, b.stream.query.router, b.attempt.connection.(*workerclient.Connection)
@@ -204,13 +206,21 @@ func (b *responseBody) awaitBytes(buffer []byte) (byteCount int, err error) {
 	now, progressSize := router.getTime(), b.deductCredit(byteCount)
 	b.unreadTime, b.readAt = b.unreadTime+startedAt-b.readAt, now
 	if errors.Is(err, os.ErrDeadlineExceeded) {
+		if err := s.checkQueryEnd(now); err != nil {
+			return byteCount, err
+		}
 		// The limit keeps a worker from passing off padding as progress.
 		credit := min(int(connection.GetReceivedCount()-socketCount), workerclient.MaxRecordSize-b.creditedSize)
-		if credit == 0 || s.target.kind == kindEngine {
-			router.startPathCheck(b.attempt.worker)
-			return byteCount, fmt.Errorf("no data for %s", timeout)
-		}
 		b.creditedSize, progressSize, err = b.creditedSize+credit, progressSize+credit, nil
+		if credit == 0 {
+			router.startPathCheck(b.attempt.worker)
+			if b.silentTime += timeout; s.read.IsStalled(b.silentTime) {
+				return byteCount, fmt.Errorf("no data for %s", b.silentTime)
+			}
+		}
+	}
+	if progressSize > 0 {
+		b.silentTime = 0
 	}
 	if err != nil && err != io.EOF && b.unreadTime >= workerapi.MinPreemptedStall/2 { //nolint:errorlint // A wrapped EOF is a broken connection.
 		return byteCount, fmt.Errorf("%w: %w", errUnreadResponse, err)

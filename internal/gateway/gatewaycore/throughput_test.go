@@ -115,3 +115,13 @@ func TestStallsOnACongestedLinkExcludeNoReplica(t *testing.T) {
 	h.Tick(h.now)
 	assert.True(t, h.finish(3, gatewaycore.Succeeded))
 }
+
+func TestPauseAmongSlowTransfersIsNoStall(t *testing.T) {
+	h := startSlowRead(t)
+	assert.True(t, h.IsStalled(h.StallTimeout()))
+	for range 20 {
+		h.ObserveTransfer(2000, time.Second, 100_000, h.now)
+	}
+	assert.False(t, h.IsStalled(h.StallTimeout()))
+	assert.True(t, h.IsStalled(time.Minute))
+}

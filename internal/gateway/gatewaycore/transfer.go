@@ -63,7 +63,13 @@ func (r *Read) RestartTransfer(now time.Duration) {
 }
 
 // StallTimeout returns how long the driver waits for more bytes of the winner's
-// answer before it calls FailTransfer. It doubles with each round without progress.
+// answer before it calls IsStalled. It doubles with each round without progress.
 func (r *Read) StallTimeout() time.Duration {
 	return r.selector.getHeartbeatInterval() << min(r.roundCount, maxStallDoublings)
+}
+
+// IsStalled reports whether the driver must call FailTransfer after silentTime without a byte. On congested links, TCP's
+// retransmissions cause such pauses, and a retry adds to the load. The driver then calls ObserveTransfer, which can replace the winner.
+func (r *Read) IsStalled(silentTime time.Duration) bool {
+	return !r.selector.isCongested() || silentTime >= r.selector.Snapshot().Settings().AttemptTimeout()
 }
