@@ -1,6 +1,6 @@
 # What became of the 52 known issues of 43b8777
 
-Rows are numbered in the order of that release's README. Quoted names are cases of the catalog's `TestOrderOfCommands`. "Stated" means that the behavior is unchanged, a doc describes it, and the test asserts it.
+Rows are numbered in the order of that release's README. Quoted names are cases of the catalog's `TestOrderOfCommands`. "Stated" means that the behavior is unchanged, and a doc describes it. Except in row 38, its test is expected to fail.
 
 | row | subject | outcome | test |
 | --- | --- | --- | --- |
@@ -17,23 +17,23 @@ Rows are numbered in the order of that release's README. Quoted names are cases 
 | 14 | colluding holders | workers set no root | `TestOnlyTheOriginSuppliesAMissingRoot` |
 | 15 | change IDs after all disks are lost | the archive keeps them | `TestChangeIDKeepsItsMeaningAfterTheLossOfEveryDisk` |
 | 16, 33 | gateway without schedulers | the lease; with `allow_stale=true`, no worker refuses | `TestGatewayThatMissesACorrectionAnswersOnlyWithAllowStale` |
-| 18 | expiry by a slow clock | stated in `security.md` | `TestSchedulerEndsCredentialsByItsOwnClockUntilItHasReachedTwoOthers` |
-| 19 | a token's clock | stated in `security.md` | `TestTokenLifetimeCountsFromTheClockOfItsCreator` |
+| 18 | expiry by a slow clock | stated in `security.md` | `TestSlowClockWithoutAMajorityRefusesExpiredCredentials` |
+| 19 | a token's clock | stated in `security.md` | `TestTokenCreatedWithASlowClockLastsItsLifetime` |
 | 23, 24, 25 | failed links | **open**; they need relays | in the README |
 | 26 | hard links | files are named by content | `TestFormat1IsMigratedToOneIntactFile`, `TestFileIsChargedOnceUntilItsLastRecordIsRemoved` |
-| 27 | drain with one operator | stated in `planner.md` | `TestDrainWaitsForASecondOperator` |
-| 28 | drain during a migration | stated in `planner.md` | `TestDrainEndsOnceTheMigrationDoes` |
+| 27 | drain with one operator | stated in `planner.md` | `TestDrainEndsWithOneRemainingOperator` |
+| 28 | drain during a migration | stated in `planner.md` | `TestDrainEndsDuringAMigration` |
 | 29 | former key field | the conversion makes such versions opaque | `TestRepairIgnoresAKeyFieldThatChangedBeforeTheUpgrade` |
-| 30 | late packets | stated in `worker.md` | `TestAbandonedRangeReleasesItsBudget` |
-| 31 | all disks stall | stated in `planner.md` | `TestStallBeyondRepairDelaysIsRepeatedOnIdleWorkers` |
+| 30 | late packets | stated in `worker.md` | `TestLatePacketsOfAnAbandonedRangeFitTheBudget` |
+| 31 | all disks stall | stated in `planner.md` | `TestStallOfAllDisksBeyondRepairDelaysDuplicatesNoDownload` |
 | 32 | failing objects | a download in backoff holds no slot. Under `origin_budget`, another import still takes 1,145 cycles instead of 450 | `TestFailingObjectsBlockNoImportFromTheSameHost` |
 | 34 | engine answers computed twice | no backup without agreement | `TestEngineAnswersThatWaitUnreadAreComputedOnce` |
 | 35, 41 | workers of earlier releases | they are refused | `TestNodesOfEarlierReleasesAreRefusedWithTheUpgradeStep` |
-| 36 | mild overload | stated in `gateway-api.md`; `--queue-timeout` bounds the wait | `TestMildExcessQueuesForAtMostFiveSeconds` |
+| 36 | mild overload | stated in `gateway-api.md`; `--queue-timeout` bounds the wait | `TestMildExcessIsRefusedOnlyOnceItHasAccumulated` |
 | 38 | modified workers | test reads find one that refuses or trickles. One that serves short reads and stalls long ones is stated in `security.md` | `TestWorkerThatServesOnlyAuditsStaysQuarantined`, `TestOnlyAWorkerThatFailsMostTestReadsForTheRepairDelayIsReported` |
 | 39, 40 | starved gateways | fair shares | `TestNoFloodRefusesTheOnlyReadOfAnotherGateway`, `TestNeitherOverloadNorAnEmptiedDiskQuarantinesAWorker` |
-| 42 | backlog without spare CPU time | stated in `gateway-api.md` | `TestBacklogOfAnOutageWithoutSpareCapacityKeepsTheGoodput` |
-| 43 | short overload | stated in `gateway-api.md`; see [why the detector stays](queue-timeout.md) | `TestTemporaryExcessOfHalfTheCapacityKeepsTheGoodput` |
+| 42 | backlog without spare CPU time | stated in `gateway-api.md` | `TestRefusalsEndWithinASecondOfAnOutageWithoutSpareCapacity` |
+| 43 | short overload | stated in `gateway-api.md`; see [why the detector stays](queue-timeout.md) | `TestTemporaryExcessOfHalfTheCapacityIsServed` |
 | 44 | wrong `blake3` | the repetition is refused, and `--supersede` replaces the change | `TestRequestWithAnotherRootOrURLDoesNotShareAPendingFailure` |
 | 45 | two failed commands | intended: the second has not seen the first, so it is a conflict | "of two failed jobs, the first rerun wins" |
 | 46 | forced former bytes | skipped with `--skip-conflicts` | "changed manifest skips a failed chunk whose range was restored" |

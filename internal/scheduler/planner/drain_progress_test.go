@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -29,7 +30,8 @@ func TestDrainEndsWhileAChangeIsPending(t *testing.T) {
 	assert.Zero(t, holder.Usage().ActiveBytes(), "the drained worker has replicas")
 }
 
-func TestDrainWaitsForASecondOperator(t *testing.T) {
+// newDrainWithOneRemainingOperator returns the draining worker, whose replica has been copied.
+func newDrainWithOneRemainingOperator(t *testing.T) (*harness, placement.Worker) {
 	h := newHarness(t)
 	h.SetFloor(2)
 	workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
@@ -38,7 +40,17 @@ func TestDrainWaitsForASecondOperator(t *testing.T) {
 	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holder))
 	h.runCycles(300)
 	require.Len(t, slices.Collect(workers[1].Versions()), 1)
-	require.NotZero(t, holder.Usage().ActiveBytes(), "engine queries need two operators")
+	return h, holder
+}
+
+func TestDrainEndsWithOneRemainingOperator(t *testing.T) {
+	testenv.ExpectFailure(t, "the drained worker has replicas")
+	_, holder := newDrainWithOneRemainingOperator(t)
+	assert.Zero(t, holder.Usage().ActiveBytes(), "the drained worker has replicas")
+}
+
+func TestDrainEndsOnceASecondOperatorJoins(t *testing.T) {
+	h, holder := newDrainWithOneRemainingOperator(t)
 	h.addWorkersOfOperator("c", 1, 10*chunkSize)
 	h.runUntil(300, func() bool { return holder.Usage().UsedBytes == 0 })
 }
@@ -196,9 +208,14 @@ func TestDrainReplacesAnAdoptedCopyDuringAMigration(t *testing.T) {
 	assert.Zero(t, holder.Usage().ActiveBytes(), "the drained worker has replicas")
 }
 
+func TestDrainEndsDuringAMigration(t *testing.T) {
+	testenv.ExpectFailure(t, "the drained worker has copies")
+	_, holder := newDrainDuringMigration(t)
+	assert.Zero(t, holder.Usage().UsedBytes, "the drained worker has copies")
+}
+
 func TestDrainEndsOnceTheMigrationDoes(t *testing.T) {
 	h, holder := newDrainDuringMigration(t)
-	require.NotZero(t, holder.Usage().UsedBytes, "a migration pauses deletions")
 	h.SetSetting("migrating", "false")
 	h.runUntil(300, func() bool { return holder.Usage().UsedBytes == 0 })
 }

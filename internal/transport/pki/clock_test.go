@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -110,12 +111,11 @@ func TestOnlySchedulersOfTheClusterSupplyOneClockEach(t *testing.T) {
 	assert.WithinDuration(t, time.Now(), server.clock.getTime(), time.Minute)
 }
 
-func TestSchedulerEndsCredentialsByItsOwnClockUntilItHasReachedTwoOthers(t *testing.T) {
+func TestSlowClockWithoutAMajorityRefusesExpiredCredentials(t *testing.T) {
+	testenv.ExpectFailure(t, "the expired credentials are accepted")
 	authority := newTestAuthority(t, time.Hour)
-	admin, offsets := issueCredentials(t, authority, adminIdentity), []time.Duration{2 * time.Hour, 2 * time.Hour}
-	for peerCount, expected := range []int{http.StatusOK, http.StatusOK, http.StatusUnauthorized} {
-		assert.Equal(t, expected, getStatusCode(newSchedulerWithPeers(t, authority, offsets[:peerCount]...), admin), "%d peers", peerCount)
-	}
+	server, admin := newSchedulerWithPeers(t, authority, 2*time.Hour), issueCredentials(t, authority, adminIdentity)
+	assert.Equal(t, http.StatusUnauthorized, getStatusCode(server, admin), "the expired credentials are accepted")
 }
 
 func TestCertificatesAreIssuedByTheMedianClock(t *testing.T) {
@@ -141,17 +141,23 @@ func TestCertificatesAreIssuedByTheMedianClock(t *testing.T) {
 	}
 }
 
-func TestTokenLifetimeCountsFromTheClockOfItsCreator(t *testing.T) {
+// joinWithTokenOfSlowClock creates a token on a machine whose clock is two hours behind the schedulers, and joins with it.
+func joinWithTokenOfSlowClock(t *testing.T, lifetime time.Duration) error {
 	authority := newTestAuthority(t, 0)
 	server := newSchedulerWithPeers(t, authority, 2*time.Hour, 2*time.Hour)
-	joinWithToken := func(lifetime time.Duration) error {
-		token, err := authority.CreateToken(workerIdentity, lifetime, serveClock(t, server, 2*time.Hour))
-		require.NoError(t, err)
-		_, certificateRequest, err := createCertificateRequest()
-		require.NoError(t, err)
-		_, err = identityService{credentials: server}.Join(t.Context(), &pb.JoinRequest{Token: token, CertificateRequest: certificateRequest})
-		return err
-	}
-	require.ErrorContains(t, joinWithToken(time.Hour), "expired at")
-	require.NoError(t, joinWithToken(3*time.Hour))
+	token, err := authority.CreateToken(workerIdentity, lifetime, serveClock(t, server, 2*time.Hour))
+	require.NoError(t, err)
+	_, certificateRequest, err := createCertificateRequest()
+	require.NoError(t, err)
+	_, err = identityService{credentials: server}.Join(t.Context(), &pb.JoinRequest{Token: token, CertificateRequest: certificateRequest})
+	return err
+}
+
+func TestTokenThatOutlastsTheClockErrorIsAccepted(t *testing.T) {
+	assert.NoError(t, joinWithTokenOfSlowClock(t, 3*time.Hour))
+}
+
+func TestTokenCreatedWithASlowClockLastsItsLifetime(t *testing.T) {
+	testenv.ExpectFailure(t, "expired at")
+	assert.NoError(t, joinWithTokenOfSlowClock(t, time.Hour))
 }
