@@ -125,8 +125,8 @@ func (s *server) connectParts(archiveLocator *archive.Locator, dataDirectory str
 	workerDialer := &workerdial.Dialer{Client: relay.NewClient(p.Context, relayNode)}
 
 	s.reports = reports.NewForwarder(p, s.driver, peerClient)
-	s.objects = objectcheck.NewChecker(p, s.driver, peerClient, s.origins, archiveLocator)
 	s.workers = workercheck.NewInspector(p, s.driver, peerClient, s.handshakes, workerDialer)
+	s.objects = objectcheck.NewChecker(p, s.driver, peerClient, s.origins, archiveLocator, s.workers.OpenCopy)
 	s.recovery = recovery.NewManager(p, s.driver, recovery.Config{Peers: peerClient, Objects: s.objects, Origins: s.origins, ArchiveLocator: archiveLocator, DataDirectory: dataDirectory})
 	s.converter = conversion.NewConverter(p, s.driver, peerClient, archiveLocator)
 	s.committer = leadercommit.NewCommitter(p, s.driver, peerClient)

@@ -44,6 +44,9 @@ var (
 func (c *Checker) CheckObject(check schedulercore.ObjectCheck) {
 	c.process.Go(func() {
 		report := c.checkTablesAndContents(check)
+		if state := report.GetState(); state == catalog.ObjectUnchecked || state == catalog.ObjectWrong {
+			c.addRootFromHolder(check, report)
+		}
 		if c.process.Context.Err() == nil {
 			c.driver.RunEvent(func(view driver.View) { view.Core.ObjectChecked(report, view.Now) })
 		}

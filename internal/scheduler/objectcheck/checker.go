@@ -30,6 +30,7 @@ type Checker struct {
 	origins           *origin.Set
 	originClient      *origin.Client
 	archiveLocator    *archive.Locator
+	openCopy          CopyOpener
 	schemas           *schemaCache
 	largeSchemaChecks *semaphore.Weighted
 	backgroundReads   *rate.Limiter
@@ -41,9 +42,9 @@ type Checker struct {
 }
 
 // NewChecker registers its metrics with process.
-func NewChecker(process *process.Process, driver *driver.Driver, peers *peers.Client, origins *origin.Set, archiveLocator *archive.Locator) *Checker {
+func NewChecker(process *process.Process, driver *driver.Driver, peers *peers.Client, origins *origin.Set, archiveLocator *archive.Locator, openCopy CopyOpener) *Checker {
 	return &Checker{
-		process: process, driver: driver, peers: peers, origins: origins, archiveLocator: archiveLocator,
+		process: process, driver: driver, peers: peers, origins: origins, archiveLocator: archiveLocator, openCopy: openCopy,
 		originClient: origin.NewClient(process.Credentials, "chunksched-scheduler"),
 		schemas:      newSchemaCache(), largeSchemaChecks: semaphore.NewWeighted(maxLargeSchemaChecks),
 		backgroundReads:  rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),

@@ -58,6 +58,27 @@ type ObjectCheck struct {
 	// References are objects of visible versions on the same host, and Siblings those of
 	// the same change. If the origin refuses them all, its refusal says nothing about this object.
 	References, Siblings []*pb.ChunkSpec
+	// Holders is empty unless the version is visible without a root. If the check fails, one of their copies supplies the root.
+	Holders []Holder
+}
+
+// Holder says how to reach a worker that has a copy.
+type Holder struct {
+	Name, Address string
+	Relays        []*pb.Relay
+}
+
+// listRootHolders returns ObjectCheck.Holders.
+func listRootHolders(version placement.Version) (holders []Holder) {
+	if version.Phase() != catalog.Visible || version.HasRoot() {
+		return nil
+	}
+	for replica := range version.Replicas() {
+		if worker := replica.Worker(); isCompleteCopy(replica) && worker.IsConnected() {
+			holders = append(holders, Holder{worker.Name(), worker.GetRoutingAddress(), worker.Route().GetRelays()})
+		}
+	}
+	return holders
 }
 
 // Audit requests a proven read of each of a worker's Copies. All have a root.

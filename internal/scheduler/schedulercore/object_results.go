@@ -130,7 +130,8 @@ func (l *leader) addObjectResult(step *planner.Step, version placement.Version, 
 	if hasFalseRoot {
 		step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID(), Root: report.GetRoot(), Format: version.Format()})
 	}
-	needsRoot := version.NeedsRoot() && (result == catalog.ObjectVerified || result == catalog.ObjectPresent && version.HasRoot())
+	isHashed := result == catalog.ObjectVerified || version.Phase() == catalog.Visible && len(report.GetRoot()) > 0
+	needsRoot := version.NeedsRoot() && (isHashed || result == catalog.ObjectPresent && version.HasRoot())
 	if needsRoot && !l.addRoot(step, version, report) {
 		return true
 	}

@@ -160,6 +160,7 @@ func (l *leader) startObjectChecks() {
 				IsBackground: task.version.Phase() == catalog.Visible,
 				NeedsRows:    task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
+				Holders: listRootHolders(task.version),
 			}
 			check.Spec.OriginChecksum = l.state.GetComparableChecksum(task.version)
 			check.Tables = l.describeTableCheck(task)
