@@ -8,4 +8,4 @@
 
 **Fix.** The manual upgrades them first, so none runs beside a scheduler that promises the bound. The fault is wholly in the released binary, and remains if one is left running. Refusing its stream would cut it off for good, and a worker cannot tell whether a copy that it is asked for was replaced or moved.
 
-**Tests.** `TestRollingUpgradeFromTheLastRelease` and `TestRollingUpgradeFromCommandVersion4` take that order under queries and corrections.
+**Tests.** `TestRollingUpgradeFromTheLastRelease` and `TestRollingUpgradeFromCommandVersion4` take that order under queries and corrections. `TestReleasedGatewayHasALease` shows the fault, and is expected to fail.
