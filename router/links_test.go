@@ -142,6 +142,22 @@ func TestRunningEngineQueryNoticesAFailedLink(t *testing.T) {
 	}
 }
 
+func TestPauseOfAWorkerIsNoFailedLink(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	cluster.Replicas = []uint32{1}
+	r := startRouterOf(t, cluster, router.Config{})
+	r.pinNewest()
+	cluster.StartForwarder()
+	// The pause ends during the first probe, which starts after one silence timeout.
+	silenceTimeout := cluster.Snapshot().Settings().SilenceTimeout()
+	cluster.Workers[0].IgnoresProbes.Store(true)
+	time.AfterFunc(silenceTimeout*3/2, func() { cluster.Workers[0].IgnoresProbes.Store(false) })
+	r.setWorkerFaults(fakecluster.Fault{Delay: 3 * silenceTimeout})
+	require.NoError(t, r.checkEngine(false))
+	assert.EqualValues(t, 1, cluster.Workers[0].ReadCount.Load())
+}
+
 func TestAgreementWaitsForAWorkerThatHasOnlyLostTheSchedulers(t *testing.T) {
 	r := startRouter(t, map[string]string{"heartbeat_interval": "300ms"}, router.Config{})
 	r.updateWorkers(func(worker *pb.RoutingWorker) {

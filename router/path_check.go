@@ -38,21 +38,32 @@ func (r *Router) startPathCheck(worker *Worker) *pathCheck {
 // checkPath reports whether only a forwarder reaches the worker. Reads then take a detour until probeWorker succeeds.
 func (r *Router) checkPath(worker *Worker) (isStalled bool) {
 	if !r.probeWorker(r.runCtx, worker) {
-		forwarded := workerclient.NewPool(0, func(target workerclient.Target) (*workerclient.Connection, error) {
-			ctx, cancel := context.WithTimeout(r.runCtx, r.selector.Snapshot().Settings().SilenceTimeout())
-			defer cancel()
-			return r.dialForwarders(ctx, target, worker)
-		})
-		if isStalled = r.runProbe(r.runCtx, forwarded, worker); !isStalled {
+		startedAt := time.Now()
+		if !r.probeThroughForwarders(worker) {
 			return false
 		}
+		// The first probe may have met a pause of either process, or congestion, that has ended since.
+		ctx, cancel := context.WithTimeout(r.runCtx, connectStallTimeout+2*time.Since(startedAt))
+		defer cancel()
+		isStalled = !r.probeWorker(ctx, worker)
+	}
+	r.selector.RecordResponse(worker.ID, r.getTime())
+	if isStalled {
 		r.selector.RecordDialTimeout(worker.ID, r.getTime())
 		if _, wasStalled := r.stalledPaths.Swap(worker.Name, true); !wasStalled {
 			r.pool.CloseWorker(worker.Name)
 		}
 	}
-	r.selector.RecordResponse(worker.ID, r.getTime())
 	return isStalled
+}
+
+// probeThroughForwarders uses a pool that keeps no connection.
+func (r *Router) probeThroughForwarders(worker *Worker) bool {
+	return r.runProbe(r.runCtx, workerclient.NewPool(0, func(target workerclient.Target) (*workerclient.Connection, error) {
+		ctx, cancel := context.WithTimeout(r.runCtx, r.selector.Snapshot().Settings().SilenceTimeout())
+		defer cancel()
+		return r.dialForwarders(ctx, target, worker)
+	}), worker)
 }
 
 // runWatched runs wait, and meanwhile checks the path of the attempt after each silence timeout. If that path
