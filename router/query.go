@@ -29,6 +29,8 @@ type pin struct {
 	deadline   time.Duration
 	// rank is the start of the query, which a restart keeps.
 	rank time.Duration
+	// asOf is the argument of IncludeReplicasOf, or zero.
+	asOf uint64
 }
 
 // Pin starts a query on the router's current snapshot. If minSnapshot is not
@@ -84,6 +86,10 @@ func (r *Router) MaxQueryDuration() time.Duration {
 // Snapshot returns the pinned snapshot.
 func (q *Query) Snapshot() *Snapshot { return q.snapshot }
 
+// IncludeReplicasOf lets the reads also use the replicas that the earlier snapshot number listed, if
+// this router has seen their retirement. It is for the chunks of Snapshot.ChunksAsOf, and must precede all reads.
+func (q *Query) IncludeReplicasOf(number uint64) { q.asOf = number }
+
 // IsStale reports whether, at Pin, the router could not tell that the snapshot
 // had been the newest within the grace window. Only PinAllowingStale returns such a query.
 func (q *Query) IsStale() bool { return q.stale }
@@ -92,7 +98,7 @@ func (q *Query) IsStale() bool { return q.stale }
 func (q *Query) Deadline() time.Time { return q.router.startedAt.Add(q.deadline) }
 
 func (q *Query) newReadRequest(chunk *Chunk) gatewaycore.ReadRequest {
-	return gatewaycore.ReadRequest{Snapshot: q.snapshot, Chunk: chunk, Deadline: q.deadline, Seed: rand.Uint64(), Stale: q.stale}
+	return gatewaycore.ReadRequest{Snapshot: q.snapshot, Chunk: chunk, AsOf: q.asOf, Deadline: q.deadline, Seed: rand.Uint64(), Stale: q.stale}
 }
 
 // RankReplicas returns the workers that hold a chunk of the pinned snapshot, in

@@ -123,6 +123,7 @@ func (e *exchange) serveKeyRange(serve func(*router.Dataset, keyRange) error) er
 		return err
 	}
 	if e.exactSnapshot != 0 {
+		e.query.IncludeReplicasOf(e.exactSnapshot)
 		dataset, keys, err := e.resolveKeyRange(request)
 		if err != nil {
 			return err

@@ -82,6 +82,11 @@ func (r *Read) refreshCandidates() {
 	}
 	if r.refreshedFrom == nil {
 		r.addCandidates(r.request.Snapshot, r.request.Chunk)
+		if r.request.AsOf != 0 {
+			for _, worker := range r.selector.retiredReplicas.listWorkers(r.request.Chunk.Version, r.request.AsOf, r.request.Snapshot) {
+				r.addCandidate(worker)
+			}
+		}
 	}
 	r.refreshedFrom = newest
 	if newest != r.request.Snapshot {

@@ -298,6 +298,9 @@ func (c *Core) receiveDelta(delta *pb.SnapshotDelta, now time.Duration) error {
 		return err
 	}
 	c.contactAt = now
+	if delta.GetNumber() > c.current.Number() {
+		c.selector.retiredReplicas.recordDelta(c.current, delta, now)
+	}
 	if delta.Full {
 		c.acknowledgedAt = now
 	}

@@ -75,6 +75,8 @@ type ReadRequest struct {
 	// Snapshot is the query's pinned snapshot, and Chunk one of its versions.
 	Snapshot *snapshot.Snapshot
 	Chunk    *snapshot.Chunk
+	// AsOf, if not zero, is the earlier snapshot that the query answers from. Its replicas are tried too.
+	AsOf uint64
 	// Deadline is the end of the query.
 	Deadline time.Duration
 	// Seed determines the random choices.

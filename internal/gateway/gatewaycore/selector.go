@@ -57,14 +57,15 @@ type workerHealth struct {
 // worker's health, the latency distribution and the retry budget. It is safe for
 // concurrent use.
 type Selector struct {
-	site          string
-	newest        atomic.Pointer[snapshot.Snapshot]
-	formerHolders atomic.Pointer[formerHolders]
-	absentWorkers absentWorkers
-	joins         joinTable
-	latencies     latencyHistogram
-	throughput    throughputAverage
-	budget        retryBudget
+	site            string
+	newest          atomic.Pointer[snapshot.Snapshot]
+	formerHolders   atomic.Pointer[formerHolders]
+	absentWorkers   absentWorkers
+	retiredReplicas retiredReplicas
+	joins           joinTable
+	latencies       latencyHistogram
+	throughput      throughputAverage
+	budget          retryBudget
 
 	mutex   sync.Mutex
 	workers map[uint32]workerHealth
