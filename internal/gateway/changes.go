@@ -76,12 +76,14 @@ func serveChanges(e *exchange) error {
 
 // encodedFeed is shared among followers, so body must not be modified.
 type encodedFeed struct {
+	// key identifies the request and the snapshot.
+	key        string
 	body       []byte
 	hasChanges bool
 }
 
 // buildNewestFeed pins the newest snapshot first. It is for a follower, which has no query slot.
-func (e *exchange) buildNewestFeed(since feedCursor) (encodedFeed, error) {
+func (e *exchange) buildNewestFeed(watch *datasetWatch, since feedCursor) (encodedFeed, error) {
 	dataset, err := e.pinDataset(since.snapshot)
 	if err != nil {
 		return encodedFeed{}, err
@@ -89,6 +91,9 @@ func (e *exchange) buildNewestFeed(since feedCursor) (encodedFeed, error) {
 	all := e.server.followers
 	key := fmt.Sprintf("%s %d %t %s", dataset.Name, e.query.Snapshot().Number(), e.parameters.Has(cursorParameter), since.encode())
 	shared, err, _ := all.answers.Do(key, func() (any, error) {
+		if last := watch.lastAnswer.Load(); last != nil && last.key == key {
+			return *last, nil
+		}
 		all.builders <- struct{}{}
 		defer func() { <-all.builders }()
 		feed, err := e.buildFeed(dataset, since)
@@ -96,7 +101,12 @@ func (e *exchange) buildNewestFeed(since feedCursor) (encodedFeed, error) {
 			return encodedFeed{}, err
 		}
 		body, err := json.Marshal(feed)
-		return encodedFeed{append(body, '\n'), len(feed.Ranges) > 0}, err
+		if err != nil {
+			return encodedFeed{}, err
+		}
+		answer := encodedFeed{key, append(body, '\n'), len(feed.Ranges) > 0}
+		watch.lastAnswer.Store(&answer)
+		return answer, nil
 	})
 	return shared.(encodedFeed), err
 }

@@ -183,7 +183,7 @@ func (e *exchange) findDataset() (*router.Dataset, error) {
 	if dataset == nil || dataset.Deleted && !e.precedesDeletion(dataset) {
 		return nil, newProblem(codeUnknownDataset, "dataset %q does not exist in snapshot %d", name, e.query.Snapshot().Number())
 	}
-	if e.exactSnapshot != 0 && e.exactSnapshot < dataset.CreatedAt {
+	if e.exactSnapshot != 0 && e.exactSnapshot < dataset.CreatedAt && !e.selectsPredecessor(dataset) {
 		return nil, newProblem(codeUnknownDataset, "dataset %q was created in snapshot %d, after snapshot %d", name, dataset.CreatedAt, e.exactSnapshot)
 	}
 	return dataset, nil

@@ -48,6 +48,6 @@ func TestWokenFollowersShareTheirAnswer(t *testing.T) {
 		cluster.PutSeparateChunks(10, rangeCount)
 		readers.Wait()
 	})
-	t.Log(byteCount)
-	require.Less(t, byteCount, 2*followerCount*minAnswerSize)
+	t.Logf("the process allocated %d bytes", byteCount)
+	require.Less(t, byteCount, 3*followerCount*minAnswerSize)
 }

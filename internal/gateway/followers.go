@@ -47,6 +47,8 @@ type datasetWatch struct {
 	ended         context.Context
 	end           context.CancelFunc
 	followerCount int
+	// lastAnswer serves the followers that wake after it was built.
+	lastAnswer atomic.Pointer[encodedFeed]
 }
 
 func newFollowers(chunkRouter *router.Router) *followers {
@@ -140,7 +142,7 @@ func (e *exchange) awaitChanges(since feedCursor, wait time.Duration) (encodedFe
 	for {
 		wasStale := e.query.IsStale()
 		watch := all.joinWatch(name, e.query.Snapshot().Number())
-		feed, err := e.buildNewestFeed(since)
+		feed, err := e.buildNewestFeed(watch, since)
 		hasTurnedStale := func() bool { return !wasStale && e.query.IsStale() }
 		if err == nil && !feed.hasChanges && !hasTurnedStale() {
 			// A pinned snapshot would keep all of its memory for the whole wait.
@@ -149,7 +151,7 @@ func (e *exchange) awaitChanges(since feedCursor, wait time.Duration) (encodedFe
 			case <-watch.ended.Done():
 			case <-ctx.Done():
 			}
-			feed, err = e.buildNewestFeed(since)
+			feed, err = e.buildNewestFeed(watch, since)
 		}
 		all.leaveWatch(name, watch)
 		if err != nil || feed.hasChanges || hasTurnedStale() || ctx.Err() != nil || all.drained.Err() != nil {

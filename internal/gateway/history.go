@@ -91,3 +91,8 @@ func (e *exchange) precedesDeletion(dataset *router.Dataset) bool {
 	_, _, hasChunks := e.findBounds(dataset)
 	return e.exactSnapshot != 0 && hasChunks
 }
+
+// selectsPredecessor reports whether the request selects chunks of an earlier dataset with the same name and key field.
+func (e *exchange) selectsPredecessor(dataset *router.Dataset) bool {
+	return dataset.KeyFieldSince != 0 && e.exactSnapshot >= dataset.KeyFieldSince && e.precedesDeletion(dataset)
+}

@@ -74,6 +74,7 @@ func (s *Snapshot) iteratePages(isTransient bool, chunks iter.Seq[*Chunk]) iter.
 			}
 			p.page.Datasets = append(p.page.Datasets, &pb.Dataset{
 				Name: dataset.Name, Replicas: dataset.Replicas, KeyField: dataset.KeyField, Format: dataset.Format, Deleted: dataset.Deleted, CreatedAt: dataset.CreatedAt,
+				KeyFieldSince: dataset.KeyFieldSince,
 			})
 		}
 		for worker := range s.Workers() {

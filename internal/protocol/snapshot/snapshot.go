@@ -99,6 +99,8 @@ type Dataset struct {
 	// CreatedAt is the snapshot of its creation, or zero if unknown. The versions of earlier
 	// snapshots belong to a deleted dataset of the same name, which may have had another KeyField.
 	CreatedAt uint64
+	// KeyFieldSince, unless zero, is the snapshot since which those datasets have had the same KeyField.
+	KeyFieldSince uint64
 
 	handle   unique.Handle[string]
 	nameHash uint64

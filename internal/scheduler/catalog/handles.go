@@ -127,6 +127,9 @@ func (d Dataset) CreatedAt() uint64 { return d.createdAt }
 func (d Dataset) ToRouting() *pb.Dataset {
 	entry := d.ToProto()
 	entry.CreatedAt = d.createdAt
+	for former := d.predecessor; !former.IsZero() && former.keyField == d.keyField; former = former.predecessor {
+		entry.KeyFieldSince = max(former.createdAt, 1)
+	}
 	return entry
 }
 

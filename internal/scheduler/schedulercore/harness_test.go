@@ -40,6 +40,8 @@ type harness struct {
 
 	// overdueNames has an element for each time that a worker became overdue.
 	overdueNames []string
+	// explanationCount counts the calls of Planner.ExplainChange.
+	explanationCount int
 
 	gatewayUpdates []*pb.GatewayUpdate
 	fullSnapshots  []uint64

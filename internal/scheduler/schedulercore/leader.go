@@ -26,7 +26,10 @@ type leader struct {
 	gateways  gatewayTable
 	objects   objectTable
 	faults    faultTable
-	archive   archiveProgress
+
+	explanations map[uint64]changeExplanation
+
+	archive archiveProgress
 	// sources holds the schedulers that forward reports, this one included.
 	sources   []*batchSource
 	recovery  recoveryProgress

@@ -92,15 +92,15 @@ func (c *Core) GetChange(id uint64, now time.Duration) (*pb.Change, error) {
 	if c.leader == nil {
 		return nil, ErrNotLeader
 	}
+	if change := c.state.PendingChange(id); !change.IsZero() {
+		return c.leader.explainChange(id, change, now), nil
+	}
 	status, err := c.state.Catalog().GetChange(id)
 	if err != nil {
 		return nil, err
 	}
 	status.ClusterId = c.state.ClusterID()
-	if change := c.state.PendingChange(id); !change.IsZero() {
-		readyCount, reason := c.leader.planner.ExplainChange(change)
-		status.ReadyCount, status.WaitingReason = uint32(readyCount), joinReasons(reason, c.leader.explainObjects(change))
-	} else if status.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE {
+	if status.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE {
 		status.ReadyCount, status.Served = status.GetAddedCount(), c.leader.getServedNumber(now) >= status.GetSnapshot()
 	}
 	return status, nil
@@ -136,7 +136,7 @@ func (c *Core) ListChanges(request *pb.ListChangesRequest, isAllowed func(datase
 			}
 			break
 		}
-		committed, _ := c.state.Catalog().GetChange(id)
+		committed := c.getCommittedChange(id, now)
 		if !isAllowed(committed.GetDataset()) || !c.isSelected(committed, request) {
 			continue
 		}

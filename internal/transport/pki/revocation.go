@@ -34,13 +34,14 @@ func (c *Credentials) abortRevokedRequests() {
 
 // SetRevokedNames is SetRevoked for a complete list of names.
 func (c *Credentials) SetRevokedNames(names []string) {
-	revoked := make(map[string]bool, len(names))
-	for _, name := range names {
-		revoked[name] = true
-	}
-	c.SetRevoked(func(name string) bool { return revoked[name] })
+	sortedNames := slices.Clone(names)
+	slices.Sort(sortedNames)
+	sortedNames = slices.Compact(sortedNames)
+	c.SetRevoked(func(name string) bool {
+		_, isRevoked := slices.BinarySearch(sortedNames, name)
+		return isRevoked
+	})
 	c.revokedList.Store(new(sync.OnceValues(func() ([]string, []byte) {
-		sortedNames := slices.Sorted(maps.Keys(revoked))
 		digest := sha256.Sum256([]byte(strings.Join(sortedNames, "\n")))
 		return sortedNames, digest[:]
 	})))

@@ -680,7 +680,9 @@ type Dataset struct {
 	// Output of ListDatasets only: the bytes of a part that publishers should describe, or zero for none.
 	PartSize int64 `protobuf:"varint,101,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
 	// In routing snapshots only, and outside their checksums: the snapshot of its creation, or zero if unknown.
-	CreatedAt     uint64 `protobuf:"varint,220,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	CreatedAt uint64 `protobuf:"varint,220,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// Likewise: the snapshot since which the deleted datasets of this name have had its key_field, or zero if the last had another.
+	KeyFieldSince uint64 `protobuf:"varint,290,opt,name=key_field_since,json=keyFieldSince,proto3" json:"key_field_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +769,13 @@ func (x *Dataset) GetPartSize() int64 {
 func (x *Dataset) GetCreatedAt() uint64 {
 	if x != nil {
 		return x.CreatedAt
+	}
+	return 0
+}
+
+func (x *Dataset) GetKeyFieldSince() uint64 {
+	if x != nil {
+		return x.KeyFieldSince
 	}
 	return 0
 }
@@ -2222,7 +2231,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\x86\x02\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xaf\x02\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x1b\n" +
@@ -2232,7 +2241,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05parts\x18d \x01(\bH\x00R\x05parts\x88\x01\x01\x12\x1b\n" +
 	"\tpart_size\x18e \x01(\x03R\bpartSize\x12\x1e\n" +
 	"\n" +
-	"created_at\x18\xdc\x01 \x01(\x04R\tcreatedAtB\b\n" +
+	"created_at\x18\xdc\x01 \x01(\x04R\tcreatedAt\x12'\n" +
+	"\x0fkey_field_since\x18\xa2\x02 \x01(\x04R\rkeyFieldSinceB\b\n" +
 	"\x06_parts\"\xb1\x03\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
