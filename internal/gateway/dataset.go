@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"io"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -43,6 +45,24 @@ func newSchemaCache() *schemaCache {
 	return cache
 }
 
+// schemaReadLocks admits one read of each schema at a time, so that one dataset cannot take all memory for footers.
+type schemaReadLocks struct{ byKey sync.Map }
+
+func (l *schemaReadLocks) lockSchema(ctx context.Context, key schemaKey) (unlock func(), err error) {
+	unlocked := make(chan struct{})
+	for {
+		holder, isLocked := l.byKey.LoadOrStore(key, unlocked)
+		if !isLocked {
+			return func() { l.byKey.Delete(key); close(unlocked) }, nil
+		}
+		select {
+		case <-holder.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
 func serveDataset(e *exchange) error {
 	dataset, err := e.pinDataset(0)
 	if err != nil {
@@ -71,6 +91,16 @@ func (e *exchange) describeSchema(chunk *router.Chunk) (*chunkSchema, error) {
 		return nil, nil
 	case !format.HasSchema(chunk.Format):
 		return described, nil
+	}
+	ctx, cancel := context.WithDeadline(e.request.Context(), e.query.Deadline())
+	defer cancel()
+	unlock, err := e.server.schemaReads.lockSchema(ctx, key)
+	if err != nil {
+		return nil, newProblem(codeQueryTimeout, "earlier reads of the schema of version %d took all of max_query_duration", chunk.Version)
+	}
+	defer unlock()
+	if cached, isCached := e.server.schemas.Get(key); isCached {
+		return cached, nil
 	}
 	file, err := e.query.NewSectionReader(e.request.Context(), chunk)
 	if err != nil {

@@ -52,6 +52,7 @@ type server struct {
 	memory         memorybudget.Budget
 	directories    *directoryCache
 	schemas        *schemaCache
+	schemaReads    schemaReadLocks
 	followers      *followers
 	scanProcessors *scan.Processors
 	// delayedBufferCount counts the reservations in bufferScope that have succeeded after a wait.

@@ -88,20 +88,30 @@ func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 	return summary, nil
 }
 
-// readFooter holds the footer's share of footerBytes until release is called.
+// maxUnreservedFooterSize is about what the reader of a file buffers anyway.
+const maxUnreservedFooterSize = 64 << 10
+
+// transferredFooterBytes bounds the footers that are being read, or wait for footerBytes. It has room beside two of the largest.
+var transferredFooterBytes = semaphore.NewWeighted(160 << 20)
+
+// readFooter holds the footer's share of footerBytes until release is called. It takes that only
+// after the read, so that a slow source does not delay the decoding of other footers.
 func readFooter(file *io.SectionReader) (footer []byte, release func(), _ error) {
 	footerSize, err := readFooterSize(file)
 	if err != nil {
 		return nil, nil, err
 	}
-	weight := min(footerSize, maxConcurrentFooterBytes)
-	_ = footerBytes.Acquire(context.Background(), weight) // Only its context can fail it.
-	footer, release = make([]byte, footerSize), func() { footerBytes.Release(weight) }
+	if footerSize > maxUnreservedFooterSize {
+		_ = transferredFooterBytes.Acquire(context.Background(), footerSize) // Only its context can fail it.
+		defer transferredFooterBytes.Release(footerSize)
+	}
+	footer = make([]byte, footerSize)
 	if err := readSection(file, footer, file.Size()-parquetTrailerSize-footerSize); err != nil {
-		release()
 		return nil, nil, err
 	}
-	return footer, release, nil
+	weight := min(footerSize, maxConcurrentFooterBytes)
+	_ = footerBytes.Acquire(context.Background(), weight) // Likewise.
+	return footer, func() { footerBytes.Release(weight) }, nil
 }
 
 func readFooterSize(file *io.SectionReader) (int64, error) {
