@@ -120,6 +120,9 @@ func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore
 	if request.Source == sourcePeer {
 		body, result.PeerID, err = w.fetcher.openPeerRange(tracedContext, &t.sources, request)
 		addErrorResponse(result, err)
+		if errors.Is(err, errNoPeer) && request.Copy.Version != request.Version {
+			body, err = w.openOwnPart(request)
+		}
 	} else {
 		body, err = w.fetcher.openOriginRange(tracedContext, &t.sources, request, result)
 	}

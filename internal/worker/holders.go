@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -52,6 +54,25 @@ func (f *fetcher) prepareNextPart(ctx context.Context, cache *sourceCache, next 
 	if response, err := f.peers.HTTP.Do(request); err == nil {
 		response.Body.Close()
 	}
+}
+
+// openOwnPart serves a range of a join whose part has no other holder.
+func (w *worker) openOwnPart(request workercore.FetchRequest) (io.ReadCloser, error) {
+	pin, err := w.store.Pin(request.Copy.Version)
+	if err != nil {
+		return nil, &origin.Error{Rejected: true, Err: errNoPeer}
+	}
+	return pinnedRange{io.NewSectionReader(pin, request.Offset-request.Copy.Offset, request.Length), pin}, nil
+}
+
+type pinnedRange struct {
+	io.Reader
+	pin *chunkstore.Pin
+}
+
+func (r pinnedRange) Close() error {
+	r.pin.Release()
+	return nil
 }
 
 func (f *fetcher) selectPeer(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) (*pb.RoutingWorker, error) {

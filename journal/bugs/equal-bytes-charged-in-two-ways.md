@@ -10,4 +10,4 @@
 
 **Cost.** A pair of equal copies needs two moves to relieve its worker. `status` and `node list` still omit the further metadata from used bytes.
 
-**Tests.** `TestMoveToNewURLsMovesNoReplica`, `TestMovesOfEqualContentsEnd`, `TestMetadataOfEqualChunksFitsTheCapacity`.
+**Tests.** `TestMoveToNewURLsMovesNoReplica`, `TestMovesOfEqualContentsEnd`, `TestMetadataOfEqualChunksFitsTheCapacity`, `TestRandomClustersWithEqualContents`.

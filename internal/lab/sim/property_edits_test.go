@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -28,6 +29,8 @@ type editModel struct {
 	// accepted is in the order of acceptance.
 	accepted   []*edit
 	lastObject uint64
+	// contentCount, if not zero, limits the distinct contents. A correction is then a move to a new URL.
+	contentCount int64
 }
 
 type edit struct {
@@ -49,11 +52,21 @@ func (m *editModel) drawSubmission(random *rand.Rand, current *placement.State) 
 			m.lastObject++
 			size := drawItem(random, 0, meanChunkSize, drawBetween[int64](random, 1, meanChunkSize))
 			object := firstEditObject + m.lastObject
-			change.Add = append(change.Add, scenario.Chunk{Object: object, Content: object, Start: key, End: next, Size: size})
+			content := object
+			if m.contentCount > 0 {
+				content, size = firstEditObject+uint64(key%m.contentCount), meanChunkSize
+			}
+			change.Add = append(change.Add, scenario.Chunk{Object: object, Content: content, Start: key, End: next, Size: size})
 		}
 		key = next
 	}
 	submitted := &edit{request: change.BuildRequest(describeObject), chunks: change.Add}
+	if m.contentCount > 0 {
+		for _, spec := range submitted.request.Add {
+			// findObject ignores leading zeros, so each submission has URLs of its own.
+			spec.Url = objectURLPrefix + strings.Repeat("0", 1+len(m.byKey)) + strings.TrimPrefix(spec.Url, objectURLPrefix)
+		}
+	}
 	if random.IntN(4) == 0 {
 		submitted.request.Priority = pb.ChangePriority_CHANGE_PRIORITY_BULK
 	}

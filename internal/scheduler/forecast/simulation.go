@@ -37,6 +37,8 @@ type simulation struct {
 	// active holds the workers that have a download or a deletion.
 	active  []*idealWorker
 	drained []placement.Worker
+	// changedVersions may need a check of their objects.
+	changedVersions []placement.Version
 
 	now, lastDownloadAt time.Duration
 	// reportedAt is when the idle workers last reported.
@@ -58,6 +60,9 @@ func newSimulation(current *placement.State, drained []placement.Worker, result 
 	s := &simulation{
 		state: current, planner: planner.New(current, 0), collector: planner.NewCollector(current), result: result,
 		workers: map[placement.Worker]*idealWorker{}, drained: drained, commits: []commit{{current.Number(), 0}},
+	}
+	for change := range current.PendingChanges() {
+		s.changedVersions = append(s.changedVersions, change.Adds()...)
 	}
 	for record := range current.Workers() {
 		if !record.IsEligible() {
@@ -144,6 +149,7 @@ func (s *simulation) runCycle(interval time.Duration) (hasCommitted bool, err er
 	}
 	step := &planner.Step{Now: s.now, ExpiredNumber: s.expiredNumber, ArchivedSequence: s.state.Catalog().Sequence()}
 	s.runWorkers(interval, step)
+	s.passObjectChecks(step)
 	s.state.Apply(term, &pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{Watermark: s.state.Number()}}})
 	s.planner.Plan(step)
 	s.collector.Plan(step)
@@ -205,6 +211,7 @@ func (s *simulation) applyStep(step *planner.Step) error {
 		return applied.Err
 	}
 	s.commits = append(s.commits, commit{s.state.Number(), s.now})
+	s.changedVersions = append(s.changedVersions, applied.Versions...)
 	s.planner.ObserveCommit(applied, s.now)
 	s.collector.ObserveCommit(applied)
 	for _, delta := range applied.Assignments {

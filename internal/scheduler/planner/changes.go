@@ -43,6 +43,8 @@ type changeTask struct {
 	waitingReason string
 	// retryAt is the end of its last postponement.
 	retryAt time.Duration
+	// baseDeadline ends its wait for the base of a patch, or is zero.
+	baseDeadline time.Duration
 	// inheritedExtras holds the extra replicas of its additions that replace hot chunks.
 	inheritedExtras map[placement.Version]int
 	// startedUnderLoad is the result of recordCorrectionLoad.

@@ -19,6 +19,7 @@ type Collector struct {
 	// retries and expiryRetries hold what was due, until it is seen to be done.
 	retries       keyqueue.Timers[retiredCopy]
 	expiryRetries []placement.Version
+	expired       expiredCopies
 }
 
 type retiredCopy struct {
@@ -27,22 +28,31 @@ type retiredCopy struct {
 	since   uint64
 }
 
+// findReplica returns the zero value once the record has changed.
+func (r retiredCopy) findReplica() placement.Replica {
+	if replica := r.version.FindReplica(r.worker); !replica.IsZero() && replica.State() == placement.Retired && replica.Since() == r.since {
+		return replica
+	}
+	return placement.Replica{}
+}
+
 // NewCollector scans the unsettled versions.
 func NewCollector(current *placement.State) *Collector {
-	c := &Collector{state: current}
+	c := &Collector{state: current, expired: expiredCopies{forgotten: map[forgottenCopy]bool{}}}
 	for version := range current.UnsettledVersions() {
 		c.trackVersion(version, 0)
+		c.trackExpiredCopies(version, 0)
 	}
 	return c
 }
 
 // ObserveCommit tracks the copies that a command retired.
 func (c *Collector) ObserveCommit(result *placement.Result) {
-	if result.Delta == nil {
-		return
-	}
 	for _, version := range result.Versions {
-		c.trackVersion(version, c.state.Number())
+		c.trackExpiredCopies(version, c.state.Number())
+		if result.Delta != nil {
+			c.trackVersion(version, c.state.Number())
+		}
 	}
 }
 
@@ -102,8 +112,8 @@ func (c *Collector) expireVersions(step *Step) {
 
 func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 	version, worker := entry.version, entry.worker
-	replica := version.FindReplica(worker)
-	if replica.IsZero() || replica.State() != placement.Retired || replica.Since() != entry.since {
+	replica := entry.findReplica()
+	if replica.IsZero() {
 		return
 	}
 	c.retries.Push(step.Now+c.state.Settings().SilenceTimeout(), entry)
@@ -111,6 +121,7 @@ func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 	switch {
 	case worker.Liveness() == placement.Dead && isRetained(version, replica):
 		operation.Kind = placement.OpForget
+		c.rememberExpiredCopy(entry, step.Now)
 	case isNeededRoute(version, replica, step.ExpiredNumber):
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):

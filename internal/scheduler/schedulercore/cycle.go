@@ -60,6 +60,10 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 		step.Add(&pb.Operation{Kind: placement.OpEnableParts})
 		return step
 	}
+	// It takes the whole step, so it leaves urgent ones to the planner.
+	if l.extraCycleAt == timeline.Never && l.areVerdictsCurrent(now) && l.collector.PlanExpiredCopies(step) {
+		return step
+	}
 	l.addWorkerOperations(step)
 	l.addObjectOperations(step)
 	l.addQuarantineOperations(step)

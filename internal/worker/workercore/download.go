@@ -18,8 +18,10 @@ type download struct {
 	version uint64
 	// order is nil only for a partial file that has had no ASSIGNED entry.
 	order *pb.DownloadOrder
-	// method and order are the sort key of the queue, so they change only outside it.
+	// method, isBrief and order are the sort key of the queue, so they change only outside it.
 	method Method
+	// isBrief is the result of nodeprotocol.IsBriefDownload, and false for a part.
+	isBrief bool
 	// failedMethods are not selected again for this order.
 	failedMethods [methodCount]bool
 	// bases are the copies that a link or a patch reads.
@@ -155,7 +157,7 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 	}
 	c.setQueued(d, false)
 	previous := d.order
-	d.order = order
+	d.order, d.isBrief = order, order.ObjectSize == 0 && nodeprotocol.IsBriefDownload(c.spec, order.Chunk.Size, c.settings.Cycle)
 	// A new number means that the entry has left ASSIGNED in between.
 	isNewOrder := previous == nil || previous.Number != order.Number
 	if isNewOrder {

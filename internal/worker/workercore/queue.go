@@ -14,7 +14,7 @@ import (
 // A patch is short if the chunk is at least shortPatchRatio times as large.
 const shortPatchRatio = 8
 
-// Links, and then short patches and the parts of small changes, precede every priority. They delay
+// Links, and then short patches and urgent parts or brief downloads, precede every priority. They delay
 // a whole download by a small fraction of the time that they would wait for it.
 const (
 	classLink = iota
@@ -28,18 +28,28 @@ func (d *download) getClass() int {
 		return classLink
 	case d.method == VerifyPatch && d.getTransferSize() <= d.order.Chunk.Size/shortPatchRatio:
 		return classShortTransfer
-	case d.order.ObjectSize > 0 && nodeprotocol.Precedes(d.order.Reason, pb.Reason_REASON_REPAIR):
+	case (d.order.ObjectSize > 0 || d.isBrief) && nodeprotocol.Precedes(d.order.Reason, pb.Reason_REASON_REPAIR):
 		return classShortTransfer
 	}
 	return classOther
+}
+
+// getLengthRank orders the downloads of one priority. A part takes about one cycle, but can be one of many.
+func (d *download) getLengthRank() int {
+	switch {
+	case d.isBrief && nodeprotocol.Precedes(d.order.Reason, pb.Reason_REASON_REPAIR):
+		return 0
+	case d.order.ObjectSize > 0:
+		return 1
+	}
+	return 2
 }
 
 func compareDownloads(a, b *download) int {
 	return cmp.Or(
 		cmp.Compare(a.getClass(), b.getClass()),
 		nodeprotocol.ComparePriority(a.order.Reason, b.order.Reason),
-		// A part takes about one cycle, so it precedes the whole copies of its priority.
-		cmp.Compare(min(b.order.ObjectSize, 1), min(a.order.ObjectSize, 1)),
+		cmp.Compare(a.getLengthRank(), b.getLengthRank()),
 		cmp.Compare(a.order.Number, b.order.Number),
 		cmp.Compare(a.version, b.version))
 }

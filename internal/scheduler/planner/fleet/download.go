@@ -24,6 +24,8 @@ type Download struct {
 	ReadsPeer bool
 	// isJoin means that it reads from the holders of the version's parts.
 	isPart, isJoin bool
+	// hasBriefSize is the result of Fleet.hasBriefSize at its assignment.
+	hasBriefSize bool
 	// Reason can rise above firstReason, which is that of its assignment.
 	Reason, firstReason pb.Reason
 	AssignedAt          time.Duration
@@ -101,7 +103,13 @@ func IsExpedited(size, transferSize int64) bool {
 
 // IsExpedited reports whether the worker runs it ahead of every priority.
 func (d *Download) IsExpedited() bool {
-	return d.IsLocal && IsExpedited(d.size, d.TransferSize) || d.isPart && priority.IsUrgent(d.Reason)
+	return d.IsLocal && IsExpedited(d.size, d.TransferSize) || d.isPart && priority.IsUrgent(d.Reason) || d.isBrief()
+}
+
+func (d *Download) isBrief() bool { return d.hasBriefSize && priority.IsUrgent(d.Reason) }
+
+func (f *Fleet) hasBriefSize(destination *Node, version placement.Version) bool {
+	return !version.IsPart() && nodeprotocol.IsBriefDownload(destination.Worker.Spec(), version.Size(), f.Settings.Cycle)
 }
 
 // compareDownloads orders downloads as a worker does.
@@ -110,7 +118,8 @@ func compareDownloads(a, b *Download) int {
 }
 
 func comparePriorities(a, b *Download) int {
-	return cmp.Or(compareTrueFirst(a.IsExpedited(), b.IsExpedited()), nodeprotocol.ComparePriority(a.Reason, b.Reason), compareTrueFirst(a.isPart, b.isPart))
+	return cmp.Or(compareTrueFirst(a.IsExpedited(), b.IsExpedited()), nodeprotocol.ComparePriority(a.Reason, b.Reason),
+		compareTrueFirst(a.isBrief(), b.isBrief()), compareTrueFirst(a.isPart, b.isPart))
 }
 
 func compareTrueFirst(a, b bool) int {
@@ -158,7 +167,8 @@ func (f *Fleet) addDownload(version placement.Version, reason pb.Reason, accepte
 	entry := &Download{
 		Version: version, size: version.Size(), Destination: current, Reason: reason, firstReason: reason, number: f.State.Number() + 1,
 		AssignedAt: f.Now, ComparedAt: f.Now, IsLocal: accepted.IsLocal, TransferSize: accepted.TransferSize,
-		isPart: version.IsPart(), isJoin: IsJoining(version) && !accepted.IsLocal && !accepted.PrefersOrigin,
+		hasBriefSize: f.hasBriefSize(current, version),
+		isPart:       version.IsPart(), isJoin: IsJoining(version) && !accepted.IsLocal && !accepted.PrefersOrigin,
 	}
 	if replica := version.FindReplica(current.Worker); !replica.IsZero() {
 		entry.number = replica.Since()

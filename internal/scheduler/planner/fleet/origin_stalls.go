@@ -6,6 +6,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -44,20 +45,22 @@ func (f *Fleet) HasStallTimedOut(entry *Download) bool {
 	return entry.isStalled() && f.Now-entry.stalledSince >= 2*f.Settings.SilenceTimeout()
 }
 
-// IsQueueFullFor is isQueueFull without the stalled downloads. Until its stall times out, one from the
+// IsQueueFullFor is isQueueFull without the downloads that are stalled, or that this one overtakes. Until its stall times out, one from the
 // version's host counts at the worker's budget, so that a short outage does not lengthen the queue.
 func (f *Fleet) IsQueueFullFor(current *Node, version placement.Version, reason pb.Reason) bool {
 	queued := current.Loads[reason]
-	if isFull := f.isQueueFull(current, reason); !isFull || queued.StalledCount == 0 {
+	isBrief := priority.IsUrgent(reason) && f.hasBriefSize(current, version)
+	if isFull := f.isQueueFull(current, reason); !isFull || queued.StalledCount == 0 && !isBrief {
 		return isFull
 	}
 	host := getOriginHost(version)
 	for _, entry := range current.Downloads {
-		if entry.Reason != reason || !entry.isStalled() {
+		isOvertaken := isBrief && !entry.isBrief()
+		if entry.Reason != reason || !entry.isStalled() && !isOvertaken {
 			continue
 		}
 		queued.ownSeconds -= entry.GetRemainingSeconds(&f.Model)
-		if isInBackoff := entry.LastError != "" && f.HasStallTimedOut(entry); isInBackoff || getOriginHost(entry.Version) != host {
+		if isInBackoff := entry.LastError != "" && f.HasStallTimedOut(entry); isOvertaken || isInBackoff || getOriginHost(entry.Version) != host {
 			queued.OwnCount--
 		} else {
 			queued.ownSeconds += f.Model.GetDuration(entry.getRemainingBytes(), current.Worker.Spec().GetDownloadBudget())

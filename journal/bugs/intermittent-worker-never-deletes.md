@@ -1,0 +1,13 @@
+# A worker that never ran for a whole retention deleted nothing
+
+**Found by** an independent tester (a model) of the core.
+
+**Symptom.** A worker that slept after each 3/4 of a retention filled its disk with replaced versions, and its `worker leave` never ended.
+
+**Cause.** A dead worker's retired copies lose their records. At its return each got a new one with a new retention, which the next outage discarded.
+
+**Fix.** The leader drops a new record at once if its version has left the catalog, which happens only after a retention, or if it remembers that the former record's retention ended. A listing erases that memory, and the retention of a recovery still holds. `Apply` counts a retention from the record, so these drops get a cycle of their own, whose expired number is the current one. Keeping the records instead would only move the limit to the worker's removal from the node list.
+
+**Cost.** One periodic cycle in a silence timeout can go to these drops. A change of the leader costs a draining worker one more retention. A retired copy of a visible version on a worker that is not draining still gets a new retention.
+
+**Tests.** `TestReturningWorkerDropsACopyThatHasLeftTheCatalog`, `TestDrainKeepsARetentionThatEndedWhileItsWorkerWasDead`.
