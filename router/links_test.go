@@ -79,8 +79,18 @@ func (r *testRouter) checkEngine(requireAgreement bool) error {
 
 func TestSteadyAnswerOnASlowLinkIsNoStall(t *testing.T) {
 	for name, runRead := range map[string]func(*testRouter) error{
-		"bytes":  func(r *testRouter) error { return r.readBytes(100_000) },
-		"engine": func(r *testRouter) error { return r.checkEngine(false) },
+		"bytes": func(r *testRouter) error { return r.readBytes(100_000) },
+		"engine": func(r *testRouter) error {
+			query, chunk := r.pinNewest()
+			reader, err := query.OpenEngine(r.t.Context(), chunk, 0, 10, router.EngineRequest{Body: []byte(engineBody), SkipAgreement: true})
+			require.NoError(r.t, err)
+			defer reader.Close()
+			// A read of an HTTP chunk waits until the buffer is full.
+			answer := make([]byte, len(expectedEngineAnswer))
+			_, err = io.ReadFull(reader, answer)
+			assert.True(r.t, bytes.Equal(expectedEngineAnswer, answer), "the answer is wrong")
+			return err
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
