@@ -19,11 +19,16 @@ import (
 )
 
 // startFollowers returns once that many requests wait in the gateway.
-func (g *testGateway) startFollowers(count int, since uint64) (connections []net.Conn) {
+func (g *testGateway) startFollowers(count int, since uint64) []net.Conn {
+	connections := g.sendFeedRequests(count, since)
+	g.waitUntil(func() bool { return g.hasMetric(fmt.Sprint("followers ", count)) })
+	return connections
+}
+
+func (g *testGateway) sendFeedRequests(count int, since uint64) (connections []net.Conn) {
 	for range count {
 		connections = append(connections, g.sendRaw(fmt.Sprintf("GET %s/changes?since=%d&wait=5m HTTP/1.1\r\nHost: a\r\n\r\n", datasetPath, since)))
 	}
-	g.waitUntil(func() bool { return g.hasMetric(fmt.Sprint("followers ", count)) })
 	return connections
 }
 
@@ -43,10 +48,12 @@ func TestOneChangeAnswersEveryFollower(t *testing.T) {
 	connections := g.startFollowers(500, since)
 	cluster.Publish(&pb.SnapshotDelta{Datasets: []*pb.Dataset{{Name: "other", Replicas: 3, KeyField: "key"}}})
 	requireBody(t, g.waitUntilCurrent().getRows(0, 10), http.StatusOK, cluster.FormatAnswer(0, 10))
+	startedAt := time.Now()
 	number := cluster.PutChunks(10, 20)
 	for _, connection := range connections {
 		require.Contains(t, string(readAnswer(t, connection).body), fmt.Sprintf(`{"snapshot":%d,"since":%d,"ranges":[{"start":10,"end":20}]`, number, since))
 	}
+	assert.Less(t, time.Since(startedAt), waitTimeout)
 }
 
 func TestFollowerMissesNoChange(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -67,7 +68,6 @@ func TestOnlyAWorkerThatFailsMostTestReadsForTheRepairDelayIsReported(t *testing
 		"hangs or trickles":  {time.Hour, failTests(1, 1), true},
 		"serves one in 40 s": {0, failTests(19, 20), true},
 		"serves a third":     {0, failTests(2, 3), true},
-		"serves half":        {0, failTests(1, 2), false},
 		"fails for 100 s":    {0, failTests(50, 1000), false},
 		"answers after 40 s": {40 * time.Second, failTests(0, 1), false},
 		"is unreachable or busy with the gateway's reads": {0, func(int) gatewaycore.TestResult { return gatewaycore.TestNotMade }, false},
@@ -77,6 +77,11 @@ func TestOnlyAWorkerThatFailsMostTestReadsForTheRepairDelayIsReported(t *testing
 			assert.InDelta(t, 135, reportedAt.Seconds(), 15, name)
 		}
 	}
+}
+
+func TestWorkerThatFailsHalfOfItsTestReadsIsReported(t *testing.T) {
+	testenv.ExpectFailure(t, "no report names the worker")
+	assert.Positive(t, newTestReadHarness(t).answerTestReads(time.Hour, 0, failTests(1, 2)), "no report names the worker")
 }
 
 func TestReportedWorkerIsTestedUntilItRecovers(t *testing.T) {
