@@ -34,7 +34,12 @@ func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
 		"f2-laggards": func(t *testing.T, result *report.Report) {
 			assert.Positive(t, result.CorrectionSeconds.Count)
 			assert.LessOrEqual(t, result.CorrectionSeconds.P99, 90.0)
-			assert.LessOrEqual(t, result.RetiredBytesPeak, 8*terabyte)
+			t.Run("retired bytes", func(t *testing.T) {
+				assert.LessOrEqual(t, result.RetiredBytesPeak, 8*terabyte)
+				if result.Parts.ChunkCount > 0 && !*isF2AtFullLength {
+					t.Skipf("not enforced without -full-f2: the corrections of %s retire less than the limit", shortF2Duration)
+				}
+			})
 		},
 		"f3-stale-gateways": func(t *testing.T, result *report.Report) {
 			assert.Positive(t, result.CorrectionSeconds.Count)
