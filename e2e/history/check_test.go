@@ -126,16 +126,17 @@ func (c *checker) checkLease(r read) {
 // isUnavoidable accepts a failure of the gateway itself, and the end of a lease that could not be renewed.
 // On a current gateway, no fault of a worker or of the archive excuses a failed query.
 func (c *checker) isUnavoidable(r read) bool {
-	if r.IsReleased && r.IsStale && c.mayPreventRenewal(r) {
-		// Workers of v0.3.0 refuse a replaced version to a stale gateway of that release.
-		return true
-	}
+	// A stale gateway knows no repair.
+	mayLackHolders := r.IsStale && r.Failure != "stale_snapshot" && c.mayHaveNoCopy(r, c.publishedAt[r.Snapshot])
+	return mayLackHolders || c.isUnavoidableWithAHolder(r)
+}
+
+// isUnavoidableWithAHolder is isUnavoidable for a read whose chunks are known to have intact holders.
+func (c *checker) isUnavoidableWithAHolder(r read) bool {
 	if r.Failure == "stale_snapshot" {
-		return !r.AllowStale && c.mayPreventRenewal(r)
-	}
-	if r.IsStale && c.mayHaveNoCopy(r, c.publishedAt[r.Snapshot]) {
-		// A stale gateway knows no repair.
-		return true
+		// Workers of v0.3.0 refuse a replaced version to a stale gateway of that release.
+		isRefusedByWorkers := r.IsReleased && r.IsStale && c.mayReadReplacedVersion(r)
+		return (!r.AllowStale || isRefusedByWorkers) && c.mayPreventRenewal(r)
 	}
 	return slices.ContainsFunc(c.Faults, func(f fault) bool {
 		if f.Name == faultWithoutWorkers && !r.IsReleased && !c.hasSchedulerFault(r.interval) {
@@ -144,6 +145,16 @@ func (c *checker) isUnavoidable(r read) bool {
 		}
 		return f.Target == r.Gateway && f.Name != faultWithoutSchedulers && f.overlaps(r.interval)
 	})
+}
+
+// mayReadReplacedVersion is true for a read that records no slots.
+func (c *checker) mayReadReplacedVersion(r read) bool {
+	for _, other := range c.changes {
+		if other.altersChunks() && other.slots.overlaps(r.Slots) && other.visibleFrom > r.Snapshot && other.lifetime.Start < r.End {
+			return true
+		}
+	}
+	return r.Slots == slotRange{}
 }
 
 func (c *checker) hasSchedulerFault(period interval) bool {
@@ -168,7 +179,7 @@ func (c *checker) checkVersionReads() {
 		}
 		hasIntactReplica := slices.ContainsFunc(r.Replicas, isIntact) &&
 			!slices.ContainsFunc(r.Parts, func(part listedPart) bool { return !slices.ContainsFunc(part.Replicas, isIntact) })
-		isExcused := !hasIntactReplica || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)
+		isExcused := !hasIntactReplica || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidableWithAHolder(r.Read)
 		c.checkRule(ruleLostVersion, r.HasListedBytes || r.Read.Failure != "" && isExcused, "%+v", r)
 	}
 }

@@ -82,15 +82,35 @@ func (c *cluster) readKeyRange(r *keyRangeRead, gateway *node, endpoint string) 
 
 // hasExpectedBytes reports whether r has the whole answer of its snapshot, or a prefix of it if r has failed.
 func (c *checker) hasExpectedBytes(r keyRangeRead) bool {
+	var undecided []*change
+	for _, other := range c.changes {
+		if other.mayBeShownEarly(r) {
+			undecided = append(undecided, other)
+		}
+	}
+	return c.matchesAnySubset(r, nil, undecided)
+}
+
+// matchesAnySubset reports whether r shows its snapshot, with all of applied and some subset of undecided.
+func (c *checker) matchesAnySubset(r keyRangeRead, applied, undecided []*change) bool {
+	if len(undecided) > 0 {
+		return c.matchesAnySubset(r, applied, undecided[1:]) || c.matchesAnySubset(r, append(slices.Clip(applied), undecided[0]), undecided[1:])
+	}
 	var rows []byte
 	for key := r.FromKey; key < r.ToKey; key++ {
-		rows = append(rows, c.findWrite(key/slotKeys, r.Read.Snapshot).content.buildKeyRows(key, key+1)...)
+		var content chunk
+		for _, w := range c.writes[key/slotKeys] {
+			if w.change.visibleFrom <= r.Read.Snapshot || slices.Contains(applied, w.change) {
+				content = w.content
+			}
+		}
+		rows = append(rows, content.buildKeyRows(key, key+1)...)
 	}
 	expected := prefixRows(rows, r.Read.EngineQuery)
 	if r.Read.Failure != "" {
 		expected = expected[:min(len(expected), r.ByteCount)]
 	}
-	return r.Hash == hashBytes(expected) || c.mayPrecedeItsChange(r.Read)
+	return r.Hash == hashBytes(expected)
 }
 
 func (c *cluster) readByteRange(random *rand.Rand, gateway *node, version listedVersion) {
@@ -128,14 +148,11 @@ func (c *checker) mayHaveNoCopy(r read, listedAt time.Duration) bool {
 	return c.countFaultyWorkers(r.interval, listedAt-graceWindow) >= floor
 }
 
-// mayPrecedeItsChange reports whether r may be the first answer that shows a change to which a recovery gave a later number.
-func (c *checker) mayPrecedeItsChange(r read) bool {
-	for _, other := range c.changes {
-		if other.Snapshot > r.Snapshot+epochGap && other.lifetime.Start < r.End && r.Snapshot < other.visibleFrom {
-			return true
-		}
-	}
-	return false
+// mayBeShownEarly reports whether r may be the first answer that shows c, to which a recovery gave a later number.
+func (c *change) mayBeShownEarly(r keyRangeRead) bool {
+	isRenumbered := c.altersChunks() && c.Snapshot > r.Read.Snapshot+epochGap && c.lifetime.Start < r.Read.End
+	return isRenumbered && c.minVisibleFrom <= r.Read.Snapshot && r.Read.Snapshot < c.visibleFrom &&
+		c.slots.overlaps(slotRange{r.FromKey / slotKeys, (r.ToKey-1)/slotKeys + 1})
 }
 
 func (c *checker) selectRangeRule(r read) string {

@@ -96,6 +96,10 @@ func (c *checker) lacksUpgradedMajority(outage fault) bool {
 			upgraded[f.Target] = true
 		}
 	}
-	// One of them may have a fault of its own.
-	return c.IsUpgrade && 2*(len(upgraded)-1) < workerCount
+	for _, f := range c.Faults {
+		if f.Name != faultBrokenEngine && f.overlaps(outage.interval) {
+			delete(upgraded, f.Target)
+		}
+	}
+	return c.IsUpgrade && 2*len(upgraded) <= workerCount
 }
