@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,6 +54,8 @@ func startProxiedGateway(t *testing.T, cluster *fakecluster.Cluster) (_ *testGat
 	}
 }
 
+var proxyCount atomic.Int64
+
 // startProxy runs a configuration of deploy/proxy, with only its addresses and paths replaced. Its second
 // gateway is down. The client of the result offers HTTP/2.
 func startProxy(t *testing.T, program, configuration string, backend *testGateway) *testGateway {
@@ -68,7 +71,7 @@ func startProxy(t *testing.T, program, configuration string, backend *testGatewa
 	require.NoError(t, err)
 	chainPEM, keyPEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
 	// Unix sockets need no free port, but would hide the client's address. So the proxy has a loopback address of its own.
-	address := fmt.Sprintf("127.%d.%d.%d:8443", 64+len(program), os.Getpid()>>8&0xff, 1+os.Getpid()%254)
+	address := fmt.Sprintf("127.%d.%d.%d:8443", 64+proxyCount.Add(1)%128, os.Getpid()>>8&0xff, 1+os.Getpid()%254)
 	configuration = strings.NewReplacer("192.0.2.1:8080", backend.address, "192.0.2.2:8080", strings.Replace(address, ":8443", ":8080", 1),
 		"/etc/chunksched", directory, "listen 443", "listen "+address, "bind :443", "bind "+address).Replace(configuration)
 	arguments := []string{"-db", "-f", filepath.Join(directory, "configuration")}
