@@ -104,7 +104,8 @@ func TestTimesAreExactOrRefused(t *testing.T) {
 			requireRefusal(t, file, where, field, ErrUnsupported, "outside the years 0 to 9999")
 		}
 	}
-	requireRefusal(t, file, "clock:12:00:00", "key", ErrWrongType, "23:59:59Z")
+	requireRows(t, file, "clock:12:00:00,24:00:00", "key", `{"key":1}`, `{"key":2}`)
+	requireRefusal(t, file, "clock:12:00:00+01:00", "key", ErrWrongType, "23:59:59Z")
 }
 
 func TestLoneSurrogatesDiffer(t *testing.T) {

@@ -64,6 +64,9 @@ func (t *valueType) setTemporal(kind string, isUTC bool, unitName string) bool {
 		return appendTime(output, time.Unix(count/countPerSecond, count%countPerSecond*int64(unit)), layout)
 	}
 	t.parse = func(text string) ([][]byte, bool) {
+		if kind == "TIME" && isUTC && !strings.HasSuffix(text, "Z") {
+			text += "Z"
+		}
 		for _, name := range names {
 			if text == name.text {
 				return t.encodeInteger(big.NewInt(name.count), 8*t.size)
