@@ -34,7 +34,7 @@ var (
 	followerScope = memorybudget.Scope{Description: "waiting requests", Limit: 512 << 20}
 	// refusalScope has the requests that requestScope refuses, until their error is sent.
 	refusalScope = memorybudget.Scope{Description: "refusals", Limit: 16 << 20}
-	// bufferScope has long rows and the bodies of engine queries.
+	// bufferScope has long rows, parsed filters and the bodies of engine queries.
 	bufferScope = memorybudget.Scope{Description: "buffers", Limit: 256 << 20}
 )
 

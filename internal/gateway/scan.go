@@ -56,6 +56,11 @@ func (e *exchange) checkScanFormat(chunk *router.Chunk) error {
 }
 
 func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
+	filterSize := scan.EstimateFilterMemory(slices.Concat(e.parameters[whereParameter], e.parameters[fieldsParameter])...)
+	if err := e.ResizeBuffer(0, filterSize); err != nil {
+		return err
+	}
+	defer e.TryResizeBuffer(filterSize, 0)
 	filter, err := e.parseFilter()
 	if err != nil {
 		return err

@@ -8,6 +8,6 @@
 
 **Fix.** A scan that cannot grow within 100 ms releases everything, waits for up to twice what it has needed, and resumes after its last row. A reserve for the oldest scan was rejected on paper: it takes half of the memory, and one slow reader would hold it.
 
-**Cost.** While memory is short, a scan reads its current row groups again, and keeps the larger reservation until its end.
+**Cost.** While memory is short, a scan reads its current row groups again, and keeps the larger reservation [for a while](started-scans-starve-for-memory.md).
 
 **Tests.** `TestScansThatOutgrowTheSharedMemoryAllFinish`, `TestScanThatWaitsForMemoryResumesAfterItsLastRow`.

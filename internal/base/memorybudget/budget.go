@@ -27,6 +27,7 @@ func (e *LimitError) Error() string {
 type Budget struct {
 	mutex         sync.Mutex
 	reservedBytes map[Scope]int
+	queues        map[Scope]*Queue
 }
 
 // AddBytes changes all scopes, or none with a *LimitError. It never waits.

@@ -15,6 +15,8 @@ const (
 	MaxConditionCount = 16
 	// MaxPathLength limits the names in the Path of a Condition.
 	MaxPathLength = 64
+	// A name or value takes at most itemMemory, and textCopyCount times its length.
+	itemMemory, textCopyCount = 256, 8
 )
 
 // Filter selects rows and their fields. The zero value selects everything.
@@ -35,6 +37,28 @@ type Condition struct {
 }
 
 func (c *Condition) getName() string { return strings.Join(c.Path, ".") }
+
+// EstimateFilterMemory bounds the memory that the arguments of ParseConditions and ParseFields take
+// once they are parsed and passed to Run. Run does not reserve it.
+func EstimateFilterMemory(texts ...string) (size int) {
+	for _, text := range texts {
+		// Each name of a path has a map of its children.
+		itemCount := 2 + strings.Count(text, ",") + 3*min(strings.Count(text, "."), MaxPathLength)
+		size += itemCount*itemMemory + textCopyCount*len(text)
+	}
+	return size
+}
+
+// estimateResolvedMemory bounds the memory of the filter in the types of one Parquet file.
+func (f *Filter) estimateResolvedMemory() int {
+	size := len(f.Fields) * itemMemory / 2
+	for _, condition := range f.Conditions {
+		for _, value := range condition.Values {
+			size += itemMemory/2 + len(value)
+		}
+	}
+	return size
+}
 
 // ParseConditions parses texts of the form NAME[.NAME...]:VALUE[,VALUE...]. A name
 // or value is either a JSON string or plain text. The plain value null is the null value.

@@ -1,35 +1,23 @@
 package scan
 
 import (
-	"context"
 	"errors"
 	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
-
-	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
 // This file accounts for the memory of jobs. A job that runs ahead takes memory only from the
 // scopes for read-ahead, or waits until it is current. So it never blocks a job that the client waits for.
-//
-// Scans that waited for required memory while they held some would deadlock. So a scan that cannot
-// grow ends its pass, waits for all that it needs with nothing held, and resumes after its last row.
 
 const (
 	// MaxJobMemory limits the memory for one footer or row group, and for the rows that await their turn in key order.
 	MaxJobMemory = 256 << 20
 	// One scan has separate limits for reading ahead, so that footers cannot displace row groups.
 	maxPlanReadAhead, maxTaskReadAhead = 32 << 20, 128 << 20
-	// memoryTimeout limits the sum of a scan's waits before its first write, and between two writes.
-	memoryTimeout      = 15 * time.Second
-	memoryPollInterval = 10 * time.Millisecond
-	// maxHoldingWait is how long a scan waits for memory before it releases its own.
-	maxHoldingWait = 100 * time.Millisecond
-	// A scan that resumes asks for twice what it has needed, but at most maxSpareMemory more.
-	maxSpareMemory = 64 << 20
+	memoryPollInterval                 = 10 * time.Millisecond
 	// Buffers between these sizes are rounded up to a power of two, and reused.
 	minPooledBits, maxPooledBits = 12, 23
 )
@@ -49,58 +37,6 @@ func newReadAheadShare(limit int64) *readAheadShare {
 	return share
 }
 
-// memoryShortage ends a pass that needs neededBytes of required memory.
-type memoryShortage struct{ neededBytes int }
-
-func (*memoryShortage) Error() string { return ErrNoMemory.Error() }
-func (*memoryShortage) Unwrap() error { return ErrNoMemory }
-
-// requiredMemory is a scan's reservation in RequiredScopes, of max(usedBytes, minBytes).
-type requiredMemory struct {
-	mutex               sync.Mutex
-	usedBytes, minBytes int
-}
-
-// changeRequiredMemory adds to both counts, and reports whether the scopes allow that.
-func (s *scan) changeRequiredMemory(usedGrowth, minGrowth int) bool {
-	m := &s.required
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	usedBytes, minBytes := m.usedBytes+usedGrowth, m.minBytes+minGrowth
-	if s.Budget.AddBytes(s.RequiredScopes, max(usedBytes, minBytes)-max(m.usedBytes, m.minBytes)) != nil {
-		return false
-	}
-	m.usedBytes, m.minBytes = usedBytes, minBytes
-	return true
-}
-
-// pollMemory calls tryReserve until it succeeds, for at most maxWait and the rest of memoryTimeout. That gets the fraction of this time that remains.
-func (s *scan) pollMemory(ctx context.Context, maxWait time.Duration, tryReserve func(remainingFraction float64) bool) error {
-	startedAt, timeout := time.Now(), min(maxWait, memoryTimeout-time.Duration(s.waitedTime.Load()))
-	defer func() { s.waitedTime.Add(int64(time.Since(startedAt))) }()
-	for {
-		remainingTime := max(timeout-time.Since(startedAt), 0)
-		switch {
-		case tryReserve(float64(remainingTime) / float64(max(timeout, 1))):
-			return nil
-		case remainingTime == 0:
-			return ErrNoMemory
-		case !ctxtime.Sleep(ctx, memoryPollInterval):
-			return ctx.Err()
-		}
-	}
-}
-
-// awaitMemory is called between passes. It settles for less spare memory as the timeout approaches.
-func (s *scan) awaitMemory(ctx context.Context, neededBytes int) error {
-	s.releaseMinimum()
-	return s.pollMemory(ctx, memoryTimeout, func(remainingFraction float64) bool {
-		return s.changeRequiredMemory(0, neededBytes+int(remainingFraction*float64(min(neededBytes, maxSpareMemory))))
-	})
-}
-
-func (s *scan) releaseMinimum() { s.changeRequiredMemory(0, -s.required.minBytes) }
-
 // reserveMemory raises the reservations to size bytes, and those for the queued batches. A job
 // first reserves all that it expects to use, so that it seldom fails after it has read anything.
 func (j *job) reserveMemory(size int) error {
@@ -112,7 +48,8 @@ func (j *job) reserveMemory(size int) error {
 		if isReserved, err := j.awaitReadAheadMemory(growth); isReserved || err != nil {
 			return err
 		}
-		err := j.scan.pollMemory(j.scan.ctx, maxHoldingWait, func(float64) bool { return j.tryReserveMemory(growth) })
+		err := j.scan.pollMemory(j.scan.ctx, func(time.Duration) bool { return j.tryReserveMemory(growth) },
+			func(elapsed time.Duration) bool { return elapsed >= maxHoldingWait })
 		if !errors.Is(err, ErrNoMemory) {
 			return err
 		}
@@ -151,7 +88,7 @@ func (j *job) tryReserveMemory(byteCount int) bool {
 	s := j.scan
 	select {
 	case <-j.isCurrent:
-		if !s.changeRequiredMemory(byteCount, 0) {
+		if !s.changeRequiredMemory(byteCount) {
 			return false
 		}
 		j.requiredBytes += byteCount
@@ -176,7 +113,7 @@ func (j *job) addMemory(byteCount int) error {
 func (j *job) releaseUnusedMemory() {
 	s, unusedCount := j.scan, max(j.requiredBytes+j.readAheadBytes-j.usedBytes-int(j.queuedBytes.Load()), 0)
 	requiredCount := min(unusedCount, j.requiredBytes)
-	s.changeRequiredMemory(-requiredCount, 0)
+	s.changeRequiredMemory(-requiredCount)
 	s.Budget.RemoveBytes(s.ReadAheadScopes, unusedCount-requiredCount)
 	j.share.freeBytes.Add(int64(unusedCount - requiredCount))
 	j.requiredBytes, j.readAheadBytes = j.requiredBytes-requiredCount, j.readAheadBytes-(unusedCount-requiredCount)

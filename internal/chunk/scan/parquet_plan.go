@@ -63,6 +63,9 @@ func planParquet(j *job, file *io.SectionReader) ([]task, error) {
 	if !slices.ContainsFunc(p.footer.RowGroups, func(group format.RowGroup) bool { return group.NumRows != 0 }) {
 		return nil, nil
 	}
+	if err := j.addMemory(j.scan.estimateResolvedMemory()); err != nil {
+		return nil, err
+	}
 	if err := p.resolveFilter(schema, j.scan.Filter, j.scan.KeyField); err != nil {
 		return nil, err
 	}

@@ -76,12 +76,13 @@ type scan struct {
 	required   requiredMemory
 	cpuTime    atomic.Int64
 	jsonFilter *jsonFilter
-	// waitedTime sums the waits for required memory since the last write.
+	// waitedTime sums the waits for required memory.
 	waitedTime atomic.Int64
 
 	// The fields below belong to the goroutine of Run.
-	merger merger
-	output []byte
+	merger     merger
+	output     []byte
+	hasWritten bool
 	// The answer so far ends with lastKeyCount rows of lastKey. The current pass has yet to repeat repeatedCount of those.
 	lastKey                     int64
 	lastKeyCount, repeatedCount int
@@ -96,7 +97,8 @@ func Run(ctx context.Context, request Request) error {
 	s := &scan{Request: &request, jsonFilter: newJSONFilter(request.Filter, request.KeyField), lastKey: request.From}
 	firstKey := request.From
 	s.waitedTime.Store(int64(request.QueuedTime))
-	defer s.releaseMinimum()
+	s.required.queue = s.Budget.GetQueue(s.getTotalScope())
+	defer s.setMinimum(0)
 	// JSON Lines has no schema, so only the whole range shows that a field is unknown. No row
 	// is written before each field has occurred. If that takes long, a second pass follows.
 	for {
@@ -139,8 +141,11 @@ func (s *scan) runPass(ctx context.Context) error {
 		}
 		close(next.job.isCurrent)
 		if err == nil {
+			formerKey, formerCount := s.lastKey, s.lastKeyCount
 			if err = s.consumeJob(next.job, ticker.C); err != nil {
 				cancel()
+			} else if (s.lastKey != formerKey || s.lastKeyCount != formerCount) && len(s.merger.pending) == 0 && !s.isSearching {
+				s.yieldMinimum()
 			}
 		}
 		for range next.job.output { //nolint:revive // It waits for the end of the job.
@@ -240,6 +245,7 @@ func (s *scan) consumeJob(current *job, ticks <-chan time.Time) (err error) {
 				return current.annotateError(current.err)
 			}
 			size := rows.size
+			s.recordProgress()
 			if !s.isSearching {
 				err = current.annotateError(s.merger.addBatch(rows, s.writeRow))
 			} else if s.jsonFilter.findUnknownField() == nil {
@@ -287,7 +293,7 @@ func (s *scan) writeRow(key int64, row []byte) error {
 
 func (s *scan) flushOutput() error {
 	err := s.Write(s.output, false)
-	s.waitedTime.Store(0)
+	s.hasWritten = true
 	s.output = s.output[:0]
 	return err
 }
