@@ -39,6 +39,9 @@ func (m mockScheduler) CreateDataset(_ context.Context, request *pb.CreateDatase
 }
 
 func (m mockScheduler) DeleteDataset(_ context.Context, request *pb.DeleteDatasetRequest) (*pb.DeleteDatasetResponse, error) {
+	if m.checkDeletion != nil {
+		return &pb.DeleteDatasetResponse{}, m.checkDeletion(request)
+	}
 	if request.PreviousChange == nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, "no previous_change")
 	}

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 
@@ -33,8 +35,14 @@ func (c *Client) DeleteDataset(ctx context.Context, name string) (*pb.Change, er
 // DeleteDatasetBasedOn is DeleteDataset for the dataset that the caller has read in snapshot
 // base. It gives ErrConflict if that dataset was created, or one of its keys decided, later.
 func (c *Client) DeleteDatasetBasedOn(ctx context.Context, name string, base uint64) (*pb.Change, error) {
-	request := &pb.DeleteDatasetRequest{Name: name, BasedOn: base}
+	request := &pb.DeleteDatasetRequest{Name: name}
+	if base != 0 {
+		request = &pb.DeleteDatasetRequest{ConditionalName: name, BasedOn: base}
+	}
 	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.DeleteDataset, request)
+	if base != 0 && name != "" && hasRefusalCode(err, connect.CodeNotFound) && strings.Contains(err.Error(), `dataset ""`) {
+		return nil, errors.New("a leader of an earlier release cannot check the base of a deletion. Nothing was changed; upgrade the schedulers first")
+	}
 	return response.GetChange(), err
 }
 

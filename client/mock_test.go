@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ var errNoLeader = connect.NewError(connect.CodeUnavailable, "no leader")
 // mockScheduler answers each call with the function of the same name.
 type mockScheduler struct {
 	chunkschedv1connect.UnimplementedSchedulerServiceHandler
-	// chunks is the catalog. A version ID is an index of it.
+	// chunks is the catalog.
 	chunks        []*pb.ChunkInfo
 	partSize      int64
 	datasetFormat pb.ChunkFormat
@@ -39,6 +40,7 @@ type mockScheduler struct {
 	getSnapshot    func() uint64
 	getLastCall    func() uint64
 	checkOrder     func(previousCall uint64) error
+	checkDeletion  func(*pb.DeleteDatasetRequest) error
 	drainNode      func(*pb.DrainNodeRequest) error
 }
 
@@ -77,7 +79,8 @@ func (m mockScheduler) GetSnapshot(context.Context, *pb.GetSnapshotRequest) (*pb
 }
 
 func (m mockScheduler) GetChunkURL(_ context.Context, request *pb.GetChunkURLRequest) (*pb.GetChunkURLResponse, error) {
-	return &pb.GetChunkURLResponse{Url: m.chunks[request.Version].Chunk.Url}, nil
+	index := slices.IndexFunc(m.chunks, func(chunk *pb.ChunkInfo) bool { return chunk.Version == request.Version })
+	return &pb.GetChunkURLResponse{Url: m.chunks[index].Chunk.Url}, nil
 }
 
 func (m mockScheduler) CreateUpload(_ context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {

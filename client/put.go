@@ -115,11 +115,18 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 		validation.AllowShrink = false
 		preview, err = c.submitChange(ctx, dataset, []*pb.ChunkSpec{chunk}, validation)
 	}
+	isRepair := false
+	if errors.Is(err, ErrConflict) {
+		// Only a request with damaged_version equals a pending repair.
+		if repair, repairErr := c.previewRepair(ctx, dataset, chunk, validation); repair != nil || repairErr != nil {
+			preview, err, isRepair = repair, repairErr, true
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	// A preview has an ID if it repeats a pending change or an idempotency key.
-	addsVersion := preview.AddedCount > 0 && preview.Id == 0
+	addsVersion := preview.AddedCount > 0 && preview.Id == 0 && !isRepair
 	if addsVersion && content.temporary != nil && preview.RemovedCount == 0 && options.BasedOn == 0 {
 		if err := c.refuseCompressedRerun(ctx, dataset, object, chunk, validation); err != nil {
 			return nil, err
@@ -151,10 +158,10 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 	}
 	if addsVersion {
 		chunk.Patch = job.waitForPatch()
-	} else if damaged, err := c.findDamagedVersion(ctx, dataset, chunk); err != nil {
+	} else if damaged, err := c.findDamagedVersion(ctx, dataset, chunk, options.OnWarning); err != nil {
 		return nil, err
 	} else if damaged != nil {
-		if preview.Id != 0 {
+		if preview.Id != 0 && !isRepair {
 			// The idempotency key would return the first change, and leave its wrong object in use.
 			options.ChangeOptions = ChangeOptions{Priority: options.Priority, AllowEmpty: options.AllowEmpty, newObjects: true}
 			// A later change may have given the same bytes another format.

@@ -124,7 +124,7 @@ func TestKeyedRepairKeepsALaterFormat(t *testing.T) {
 	contentURL := origin.URL + "/" + digest
 	submitted := make(chan *pb.ChangeRequest, 1)
 	client := newTestClient(t, serveSchedulers(t, mockScheduler{
-		chunks: []*pb.ChunkInfo{{Chunk: &pb.ChunkSpec{Start: 0, End: 10, Url: contentURL, Sha256: digest, Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}}},
+		chunks: []*pb.ChunkInfo{{Version: 2, Chunk: &pb.ChunkSpec{Start: 0, End: 10, Url: contentURL, Sha256: digest, Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}}},
 		createUpload: func(*pb.CreateUploadRequest) *pb.CreateUploadResponse {
 			return &pb.CreateUploadResponse{Url: contentURL + "-1", Generation: 1}
 		},
@@ -139,6 +139,9 @@ func TestKeyedRepairKeepsALaterFormat(t *testing.T) {
 	require.NoError(t, err)
 	request := <-submitted
 	assert.Empty(t, request.IdempotencyKey)
+	assert.Equal(t, uint64(2), request.DamagedVersion)
+	assert.Zero(t, request.GetBasedOn(), "a base would permit the replacement of a later version")
+	assert.False(t, request.Force)
 	assert.Equal(t, pb.ChunkFormat_CHUNK_FORMAT_OPAQUE, request.Add[0].Format)
 	assert.False(t, request.DetectedFormats)
 }

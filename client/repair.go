@@ -8,28 +8,52 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// findDamagedVersion returns the visible version that has the range and bytes of chunk, and
-// another object, which is missing, wrong or archived. Otherwise it returns nil.
-func (c *Client) findDamagedVersion(ctx context.Context, dataset string, chunk *pb.ChunkSpec) (*pb.ChunkInfo, error) {
+// findVisibleTwin returns the visible version that has the range and bytes of chunk, or nil.
+func (c *Client) findVisibleTwin(ctx context.Context, dataset string, chunk *pb.ChunkSpec) (*pb.ChunkInfo, error) {
 	visible, err := c.newReplacedChunks(ctx, dataset, &pb.KeyRange{Start: chunk.Start, End: chunk.End}).listChunks()
 	if err != nil || len(visible) != 1 {
 		return nil, err
 	}
-	current := visible[0].Chunk
-	if current.Start != chunk.Start || current.End != chunk.End || current.Sha256 != chunk.Sha256 || current.Url == chunk.Url {
+	if current := visible[0].Chunk; current.Start != chunk.Start || current.End != chunk.End || current.Sha256 != chunk.Sha256 {
 		return nil, nil
 	}
-	objectURL, err := c.openOriginFile(ctx, visible[0]).getURL()
+	return visible[0], nil
+}
+
+// previewRepair returns the dry run of chunk as a repair, or nil if its bytes are not visible or that is in conflict too.
+func (c *Client) previewRepair(ctx context.Context, dataset string, chunk *pb.ChunkSpec, validation ChangeOptions) (*pb.Change, error) {
+	twin, err := c.findVisibleTwin(ctx, dataset, chunk)
+	if twin == nil {
+		return nil, err
+	}
+	validation.damagedVersion, validation.AllowSchemaChange = twin.Version, true
+	preview, err := c.submitChange(ctx, dataset, []*pb.ChunkSpec{chunk}, validation)
+	if errors.Is(err, ErrConflict) {
+		return nil, nil
+	}
+	return preview, err
+}
+
+// findDamagedVersion returns the visible twin of chunk if that has another object, which is missing, wrong or
+// archived. Otherwise it returns nil. A failed read is no evidence of damage, and goes to onWarning, which may be nil.
+func (c *Client) findDamagedVersion(ctx context.Context, dataset string, chunk *pb.ChunkSpec, onWarning func(message string)) (*pb.ChunkInfo, error) {
+	twin, err := c.findVisibleTwin(ctx, dataset, chunk)
+	if twin == nil || twin.Chunk.Url == chunk.Url {
+		return nil, err
+	}
+	objectURL, err := c.openOriginFile(ctx, twin).getURL()
 	isIntact := false
 	if err == nil {
 		isIntact, err = c.verifyObject(ctx, objectURL, chunk.Sha256)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("chunk %d:%d has these bytes, but its object %s cannot be verified; to replace that object, pass --based-on: %w", chunk.Start, chunk.End, current.Url, err)
-	} else if isIntact {
-		return nil, nil
+	if err == nil && !isIntact {
+		return twin, nil
 	}
-	return visible[0], nil
+	if err != nil && ctx.Err() == nil && onWarning != nil {
+		onWarning(fmt.Sprintf("chunk %d:%d has these bytes, but its object %s cannot be verified (%v); to replace that object, pass --based-on and no used idempotency key",
+			chunk.Start, chunk.End, twin.Chunk.Url, err))
+	}
+	return nil, ctx.Err()
 }
 
 // verifyObject reports whether an object is readable and has expectedSHA256.

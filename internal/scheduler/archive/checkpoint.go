@@ -81,6 +81,21 @@ func (a *Archive) checkCheckpointExists(ctx context.Context, head *Head) error {
 	return err
 }
 
+// checkCheckpointIsUncollected accepts a corrupted or unreadable first part, which a collection would have deleted too.
+func (a *Archive) checkCheckpointIsUncollected(ctx context.Context, head *Head) error {
+	if len(head.Checkpoint.GetPartHashes()) == 0 {
+		return nil
+	}
+	name := getPartName(head.Checkpoint, 0)
+	if names, err := a.listNames(ctx, checkpointDirectory, formatNumberBefore(head.Checkpoint.GetFirstSegment())); err == nil && slices.Contains(names, name) {
+		return nil
+	}
+	if _, err := a.readObject(ctx, checkpointDirectory, name); err == nil {
+		return nil
+	}
+	return a.checkCheckpointExists(ctx, head)
+}
+
 func (a *Archive) readPart(ctx context.Context, checkpoint *pb.ArchiveCheckpoint, index int) ([]byte, error) {
 	return retryRead(ctx, objectAttemptCount, func() ([]byte, error) { return a.readPartOnce(ctx, checkpoint, index) })
 }

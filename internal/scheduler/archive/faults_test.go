@@ -80,7 +80,7 @@ func TestArchiveOnServers(t *testing.T) {
 func checkFault(f fixture, faultIndex int, outcome string, isCrash bool) {
 	t, work := f.t, newWorkload()
 	delayedRequest, isInjected := func() error { return nil }, false
-	writer := f.interceptRequests(func(index int, request func() error) error {
+	store := &interceptedStore{ArchiveStore: f.store, intercept: func(index int, request func() error) error {
 		switch {
 		case index != faultIndex:
 			return request()
@@ -91,9 +91,10 @@ func checkFault(f fixture, faultIndex int, outcome string, isCrash bool) {
 		}
 		isInjected = true
 		return errInjected
-	}).NewWriter()
-	// A repetition can mask the failure of a read.
-	if err := work.runSteps(t, writer); err != nil {
+	}}
+	writer := archive.New(store, f.credentials).NewWriter()
+	// A repetition can mask the failure of a read, but not of a write or a deletion.
+	if err := work.runSteps(t, writer); err != nil || !store.hasFailedRead.Load() {
 		require.ErrorIs(t, err, errInjected)
 	}
 	require.True(t, isInjected)

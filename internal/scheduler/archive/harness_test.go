@@ -157,6 +157,16 @@ type interceptedStore struct {
 	origin.ArchiveStore
 	intercept    func(index int, request func() error) error
 	requestCount atomic.Int64
+	// hasFailedRead means that a Read or List has returned errInjected.
+	hasFailedRead atomic.Bool
+}
+
+func (s *interceptedStore) runRead(request func() error) error {
+	err := s.runRequest(request)
+	if errors.Is(err, errInjected) {
+		s.hasFailedRead.Store(true)
+	}
+	return err
 }
 
 func (s *interceptedStore) runRequest(request func() error) error {
@@ -172,11 +182,11 @@ func (s *interceptedStore) Delete(ctx context.Context, key string) error {
 }
 
 func (s *interceptedStore) Read(ctx context.Context, key string) (content []byte, err error) {
-	err = s.runRequest(func() (err error) { content, err = s.ArchiveStore.Read(ctx, key); return err })
+	err = s.runRead(func() (err error) { content, err = s.ArchiveStore.Read(ctx, key); return err })
 	return content, err
 }
 
 func (s *interceptedStore) List(ctx context.Context, directory, after string) (names []string, err error) {
-	err = s.runRequest(func() (err error) { names, err = s.ArchiveStore.List(ctx, directory, after); return err })
+	err = s.runRead(func() (err error) { names, err = s.ArchiveStore.List(ctx, directory, after); return err })
 	return names, err
 }

@@ -144,7 +144,7 @@ func (a *Archive) readLastSegment(ctx context.Context, end logEnd, confirmed *He
 		return confirmed.copyWithFloor(end.floor), nil
 	case err == nil && end.floor.isDamaged:
 		// A seal or a delayed write below the unknown floor has no successor either.
-		err = a.checkCheckpointExists(ctx, head)
+		err = a.checkCheckpointIsUncollected(ctx, head)
 	}
 	if err == nil {
 		err = a.checkHeadBelongsToStore(ctx, head)

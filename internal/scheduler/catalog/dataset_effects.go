@@ -58,7 +58,7 @@ func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 // ResolveDeleteDataset checks the base of a deletion. Only a dataset with a predecessor needs one, because the
 // request may be a rerun of the predecessor's deletion. number is the current snapshot number.
 func (c *Catalog) ResolveDeleteDataset(request *pb.DeleteDatasetRequest, author string, number uint64) (*pb.CatalogEffect, error) {
-	dataset, err := c.RequireDatasetRecord(request.GetName())
+	dataset, err := c.RequireDatasetRecord(cmp.Or(request.GetConditionalName(), request.GetName()))
 	if err != nil {
 		return nil, err
 	}

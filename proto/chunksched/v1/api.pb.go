@@ -385,9 +385,11 @@ type DeleteDatasetRequest struct {
 	PreviousChange *uint64 `protobuf:"varint,5,opt,name=previous_change,json=previousChange,proto3,oneof" json:"previous_change,omitempty"`
 	// The snapshot in which the caller has seen the dataset. Any key that was decided later is a conflict.
 	// Required if a dataset of this name has been deleted before, so that a rerun cannot delete its successor.
-	BasedOn       uint64 `protobuf:"varint,6,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BasedOn uint64 `protobuf:"varint,6,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
+	// Use it instead of name with based_on. A leader of v0.4.0 ignores both fields, and then finds no dataset to delete.
+	ConditionalName string `protobuf:"bytes,7,opt,name=conditional_name,json=conditionalName,proto3" json:"conditional_name,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeleteDatasetRequest) Reset() {
@@ -453,6 +455,13 @@ func (x *DeleteDatasetRequest) GetBasedOn() uint64 {
 		return x.BasedOn
 	}
 	return 0
+}
+
+func (x *DeleteDatasetRequest) GetConditionalName() string {
+	if x != nil {
+		return x.ConditionalName
+	}
+	return ""
 }
 
 type DeleteDatasetResponse struct {
@@ -5168,13 +5177,14 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\vDatasetInfo\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
-	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytesJ\x04\b\x04\x10\x05\"\xcb\x01\n" +
+	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytesJ\x04\b\x04\x10\x05\"\xf6\x01\n" +
 	"\x14DeleteDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
 	"\rprevious_call\x18\x04 \x01(\x06R\fpreviousCall\x12,\n" +
 	"\x0fprevious_change\x18\x05 \x01(\x04H\x00R\x0epreviousChange\x88\x01\x01\x12\x19\n" +
-	"\bbased_on\x18\x06 \x01(\x04R\abasedOnB\x12\n" +
+	"\bbased_on\x18\x06 \x01(\x04R\abasedOn\x12)\n" +
+	"\x10conditional_name\x18\a \x01(\tR\x0fconditionalNameB\x12\n" +
 	"\x10_previous_changeJ\x04\b\x03\x10\x04\"F\n" +
 	"\x15DeleteDatasetResponse\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xe1\x01\n" +
