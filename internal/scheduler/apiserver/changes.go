@@ -33,7 +33,7 @@ func (s *apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeR
 	if request.GetChange() == nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, "the request has no change")
 	}
-	answers, err := s.submitter.SubmitChanges(ctx, request, []*pb.ChangeRequest{request.GetChange()})
+	answers, err := s.submitChanges(ctx, request, []*pb.ChangeRequest{request.GetChange()})
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +41,7 @@ func (s *apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeR
 }
 
 func (s *apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
-	answers, err := s.submitter.SubmitChanges(ctx, request, request.GetChanges())
+	answers, err := s.submitChanges(ctx, request, request.GetChanges())
 	if err != nil {
 		return nil, err
 	}
@@ -171,10 +171,14 @@ func listOldestChanges(view driver.View, request *pb.ListChangesRequest, isAllow
 }
 
 func (s *apiService) CancelChange(ctx context.Context, request *pb.CancelChangeRequest) (*pb.CancelChangeResponse, error) {
-	outcome, err := s.commitResolvedCall(ctx, request, func(view driver.View) (*pb.CatalogEffect, error) {
-		// A change never moves to another dataset, so the authorization still holds at the commit.
-		_, err := getChange(ctx, view, request.GetClusterId(), request.GetId())
-		return catalog.NewCancelEffect(request.GetId(), apicall.GetCaller(ctx).Name), cmp.Or(err, view.Catalog().CheckNotMerged(request.GetId()))
+	var outcome catalog.Outcome
+	err := s.undoChanges(ctx, []uint64{request.GetId()}, func() (err error) {
+		outcome, err = s.commitResolvedCall(ctx, request, func(view driver.View) (*pb.CatalogEffect, error) {
+			// A change never moves to another dataset, so the authorization still holds at the commit.
+			_, err := getChange(ctx, view, request.GetClusterId(), request.GetId())
+			return catalog.NewCancelEffect(request.GetId(), apicall.GetCaller(ctx).Name), cmp.Or(err, view.Catalog().CheckNotMerged(request.GetId()))
+		})
+		return err
 	})
 	return &pb.CancelChangeResponse{Change: outcome.Change}, err
 }

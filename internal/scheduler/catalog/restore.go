@@ -28,6 +28,8 @@ type Rollback struct {
 	Formats map[uint64]pb.ChunkFormat
 	// SpareBytes holds the space of each operator beside its listed replicas.
 	SpareBytes []int64
+	// BlockSizes holds, for each element of SpareBytes, the largest block size of that operator's workers. Without it, a copy is charged its size.
+	BlockSizes []uint32
 }
 
 // PublishDecidedChanges completes the catalog of a backup, which no state machine holds.
@@ -106,16 +108,9 @@ func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64)
 		effects, err = c.resolveRollbackSteps(rollback, dataset, other, number)
 	}
 	if former := rollback.Backup.Dataset(name); err == nil && dataset.needsFormatOf(former) {
-		effects = append(effects, &pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: &pb.Dataset{Name: name, Format: former.format}}})
+		effects = append(effects, newFormatEffect(name, former.format))
 	}
 	return effects, err
-}
-
-// needsFormatOf reports whether the format has come from chunks that a rollback to former removes, or from another
-// dataset of the name. What `dataset set` has stated stays, like every setting. The first chunk sets an unknown format.
-func (d Dataset) needsFormatOf(former Dataset) bool {
-	return !former.IsZero() && former.format != formatUnknown && d.format != former.format && (d.format != formatUnknown || former.hasExplicitFormat) &&
-		(d.id != former.id || !d.hasExplicitFormat)
 }
 
 func (c *Catalog) resolveRollbackSteps(rollback Rollback, dataset Dataset, steps []contents, number uint64) (effects []*pb.CatalogEffect, err error) {

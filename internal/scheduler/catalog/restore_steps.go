@@ -3,6 +3,9 @@ package catalog
 import (
 	"slices"
 	"sort"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file divides the rollback of a dataset into several changes if the fleet cannot hold both generations of its chunks.
@@ -12,27 +15,42 @@ const maxRollbackSteps = 1000
 
 // needsSteps reports whether the additions fit only after removals have freed space.
 func (c *Catalog) needsSteps(rollback Rollback, dataset Dataset, whole contents) bool {
-	if len(rollback.SpareBytes) == 0 || dataset.visibleChunks == 0 {
+	// With too few operators, no step would become visible either.
+	if len(rollback.SpareBytes) < dataset.replicas || dataset.visibleChunks == 0 || sumCharges(whole.adds, 0) == 0 {
 		return false
 	}
-	addedBytes := sumSizes(whole.adds)
-	var spareBytes, usableBytes int64
-	for _, operatorBytes := range rollback.SpareBytes {
-		// An operator holds at most one copy of a chunk.
-		spareBytes, usableBytes = spareBytes+operatorBytes, usableBytes+min(operatorBytes, addedBytes)
+	var spareBytes int64
+	spareByBlockSize := map[uint32][]int64{}
+	for index, operatorBytes := range rollback.SpareBytes {
+		var blockSize uint32
+		if rollback.BlockSizes != nil {
+			blockSize = rollback.BlockSizes[index]
+		}
+		spareBytes, spareByBlockSize[blockSize] = spareBytes+operatorBytes, append(spareByBlockSize[blockSize], operatorBytes)
 	}
-	for change := range c.PendingChanges() {
-		spareBytes -= max(change.addedBytes-sumSizes(change.removes), 0) * int64(change.dataset.replicas)
+	// These count copies of all additions, because their charge depends on the block size.
+	var spareCopies, usableCopies float64
+	for blockSize, operators := range spareByBlockSize {
+		var pendingBytes int64
+		for change := range c.PendingChanges() {
+			pendingBytes += max(sumCharges(change.adds, blockSize)-sumCharges(change.removes, blockSize), 0) * int64(change.dataset.replicas)
+		}
+		addedBytes, freeShare := float64(sumCharges(whole.adds, blockSize)), 1-float64(pendingBytes)/float64(max(spareBytes, 1))
+		for _, operatorBytes := range operators {
+			copies := float64(operatorBytes) / addedBytes
+			// An operator holds at most one copy of a chunk.
+			spareCopies, usableCopies = spareCopies+copies*freeShare, usableCopies+min(copies, 1)
+		}
 	}
-	// With too few operators, no step would become visible either.
-	return len(rollback.SpareBytes) >= dataset.replicas && addedBytes*int64(dataset.replicas) > max(min(spareBytes, usableBytes), 0)
+	return min(spareCopies, usableCopies) < float64(dataset.replicas)
 }
 
-func sumSizes(versions []Version) (byteCount int64) {
+func sumCharges(versions []Version, blockSize uint32) (charge int64) {
+	spec := &pb.WorkerSpec{BlockSize: blockSize}
 	for _, version := range versions {
-		byteCount += version.size
+		charge += nodeprotocol.GetCopyCharge(spec, version.size)
 	}
-	return byteCount
+	return charge
 }
 
 // divideIntoSteps takes its bounds from former alone, so that a repeated rollback joins the steps that are still pending.

@@ -149,7 +149,7 @@ func (c *restoreCall) resolveNextEffects(name string) ([]*pb.CatalogEffect, erro
 		if creation, err := view.Catalog().ResolveRollbackDataset(c.rollback, name); creation != nil || err != nil {
 			return []*pb.CatalogEffect{creation}, err
 		}
-		c.rollback.SpareBytes = listSpareBytes(view)
+		c.rollback.SpareBytes, c.rollback.BlockSizes = listSpareBytes(view)
 		return view.Catalog().ResolveRollback(c.rollback, name, view.State.Number())
 	})
 }

@@ -3,8 +3,6 @@ package recovery
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -45,13 +43,17 @@ func (c *restoreCall) detectFormats(ctx context.Context, versions []catalog.Vers
 	return formats, reads.Wait()
 }
 
-// listSpareBytes returns catalog.Rollback.SpareBytes.
-func listSpareBytes(view driver.View) []int64 {
-	byOperator := map[string]int64{}
+// listSpareBytes returns catalog.Rollback.SpareBytes and BlockSizes.
+func listSpareBytes(view driver.View) (spareBytes []int64, blockSizes []uint32) {
+	byOperator, largestBlockSizes := map[string]int64{}, map[string]uint32{}
 	for worker := range view.State.Workers() {
 		if worker.IsMember() {
 			byOperator[worker.Operator()] += max(int64(restorableFill*float64(worker.Spec().GetCapacity()))-worker.Usage().Charges[placement.Listed], 0)
+			largestBlockSizes[worker.Operator()] = max(largestBlockSizes[worker.Operator()], worker.Spec().GetBlockSize())
 		}
 	}
-	return slices.Collect(maps.Values(byOperator))
+	for operator, byteCount := range byOperator {
+		spareBytes, blockSizes = append(spareBytes, byteCount), append(blockSizes, largestBlockSizes[operator])
+	}
+	return spareBytes, blockSizes
 }
