@@ -11,3 +11,5 @@
 **Cost.** The other members replay their disks before a recovery. To accept the loss, the objecting disk must be emptied.
 
 **Tests.** `TestOneObjectionPreventsEveryRecovery`, `TestEmptyDisksSealNoArchiveThatAnotherDiskKnowsToBeLonger`.
+
+**A regression.** The nominee first waited for every member's verdict. An independent tester (a model) slowed one scheduler's requests to the store, and no leader came. A pending verdict now counts only if that disk is newer than those of the nominee and of the consenting member (`TestPendingVerdictDelaysARecoveryOnlyIfItsDiskKnowsMore`).

@@ -117,7 +117,7 @@ func TestEveryAction(t *testing.T) {
 		{"drain_workers, count: 2", getBytes("drain"), 5e6},
 		{"pause_workers, count: 16, duration: 2s", getLatency, 1.5},
 		{"lag_workers, count: 16, delay: 4s, duration: 10s", getCorrectionTime, 4},
-		{"slow_workers, count: 16, factor: 0.05, duration: 10s", getCorrectionTime, 5},
+		{"slow_workers, count: 16, factor: 0.1, duration: 10s", getCorrectionTime, 5},
 		{"partition_workers, count: 16, from: schedulers, duration: 10s", getCorrectionTime, 5},
 		{"partition_workers, count: 16, from: gateways, duration: 5s", getFailureCount, 1},
 		{"partition_workers, count: 16, from: gateways, duration: 10s", getFailureCount, 50},

@@ -1,6 +1,9 @@
 package consensus
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // This file keeps the nominee from sealing an archive that another member's disk proves to be
 // outdated, or that another member does not read.
@@ -58,7 +61,8 @@ func (n *Node) updateVerdict(seal *Seal, statuses []*nodeStatus, nominee string,
 	n.archive.verdict.Store(&verdict)
 }
 
-// checkConsent returns false without an error while a member has no verdict on the head of seal yet.
+// checkConsent returns false without an error while a member has no verdict on the head of seal yet, unless
+// the disk of the nominee or of a consenting member is at least as new: a slow member must not delay the others.
 func checkConsent(nominee string, seal *Seal, statuses []*nodeStatus) (hasConsent bool, err error) {
 	hasConsent = true
 	for _, status := range statuses {
@@ -70,7 +74,9 @@ func checkConsent(nominee string, seal *Seal, statuses []*nodeStatus) (hasConsen
 			return false, fmt.Errorf("%s reads the archive %s, whose head differs from that of %s: give all schedulers the same --archive, with the URL that 'chunksched status' showed last",
 				status.Name, verdict.URL, seal.URL)
 		case verdict.IsPending:
-			hasConsent = false
+			hasConsent = hasConsent && slices.ContainsFunc(statuses, func(other *nodeStatus) bool {
+				return (other.Name == nominee || !other.Verdict.IsPending) && other.HistoryID == status.HistoryID && !other.Last.isBefore(status.Last)
+			})
 		}
 	}
 	return hasConsent, nil

@@ -64,3 +64,21 @@ func TestMembersThatReadDifferentArchivesSealNone(t *testing.T) {
 		require.Contains(c.t, c.processes[first].DescribeProblem()+c.processes[second].DescribeProblem(), "the same --archive")
 	})
 }
+
+func TestPendingVerdictDelaysARecoveryOnlyIfItsDiskKnowsMore(t *testing.T) {
+	for name, test := range map[string]struct {
+		pending    nodeStatus
+		hasConsent bool
+	}{
+		"equal disk":    {nodeStatus{Last: position{Term: 2, Index: 9}}, true},
+		"older disk":    {nodeStatus{Last: position{Term: 2, Index: 8}}, true},
+		"newer disk":    {nodeStatus{Last: position{Term: 2, Index: 10}}, false},
+		"other history": {nodeStatus{HistoryID: "epoch-1-a"}, false},
+	} {
+		test.pending.Name, test.pending.Verdict = "slow", diskVerdict{IsPending: true}
+		statuses := []*nodeStatus{{Name: "nominee"}, {Name: "supporter", Last: position{Term: 2, Index: 9}}, &test.pending}
+		hasConsent, err := checkConsent("nominee", &Seal{}, statuses)
+		require.NoError(t, err)
+		require.Equal(t, test.hasConsent, hasConsent, name)
+	}
+}
