@@ -7,9 +7,11 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file finds whole copies of a chunk in parts, for the readers that need a whole file. The schedulers name
@@ -29,8 +31,9 @@ func (q *Query) AwaitWholeCopies(ctx context.Context, chunks iter.Seq[*Chunk]) e
 
 // AwaitEngines is like AwaitWholeCopies, but waits only for the copies that request needs.
 func (q *Query) AwaitEngines(ctx context.Context, chunks iter.Seq[*Chunk], request EngineRequest) error {
+	chunkCount := 0
 	for chunk := range chunks {
-		if q.snapshot.Parts(chunk) == nil {
+		if chunkCount++; q.snapshot.Parts(chunk) == nil {
 			continue
 		}
 		if err := q.checkChunk(chunk); err != nil {
@@ -39,11 +42,46 @@ func (q *Query) AwaitEngines(ctx context.Context, chunks iter.Seq[*Chunk], reque
 		if err := q.awaitWholeCopies(ctx, chunk, request.countOperators()); err != nil {
 			return err
 		}
+		if chunkCount > 1 {
+			if err := q.awaitSpareCopies(ctx, chunk); err != nil {
+				return err
+			}
+		}
 		if len(q.rankReplicas(chunk)) == 0 {
 			return fmt.Errorf("%w: version %d was replaced before it had a whole copy", ErrUnavailable, chunk.Version)
 		}
 	}
 	return nil
+}
+
+// awaitSpareCopies is for a chunk that is read after the query's first byte, when a failed engine can no longer restart
+// it. It waits for the floor for up to repair_delay, and only while an alive worker is building a further copy.
+func (q *Query) awaitSpareCopies(ctx context.Context, chunk *Chunk) error {
+	floor := int(q.snapshot.Dataset(chunk.Dataset()).Replicas)
+	limitCtx, cancel := context.WithTimeout(ctx, min(q.snapshot.Settings().RepairDelay, time.Until(q.Deadline())/2))
+	defer cancel()
+	for limitCtx.Err() == nil {
+		newest := q.router.selector.Snapshot()
+		if hasWholeCopies(newest, chunk) || countOperators(q.rankReplicas(chunk)) >= floor {
+			break
+		}
+		if isReplaced(newest, chunk) && q.restart.trySettle(stateRestarting) {
+			return errJoinCancelled
+		}
+		_, incomplete := q.router.selector.ListJoiners(chunk.Version)
+		if !slices.ContainsFunc(incomplete, func(worker *Worker) bool { return worker.Liveness == pb.Liveness_LIVENESS_ALIVE }) {
+			break
+		}
+		q.router.pollJoin(limitCtx, newest)
+	}
+	return ctx.Err()
+}
+
+// pollJoin returns after the next snapshot, or one interval of the test reads.
+func (r *Router) pollJoin(ctx context.Context, newest *Snapshot) {
+	ctx, cancel := context.WithTimeout(ctx, newest.Settings().HeartbeatInterval/joinPollsPerHeartbeat)
+	defer cancel()
+	_, _ = r.WaitForSnapshot(ctx, newest.Number()+1) // Its error ends one poll.
 }
 
 // countOperators returns the number of operators whose answers the request needs.
@@ -86,9 +124,7 @@ func (q *Query) awaitWholeCopies(ctx context.Context, chunk *Chunk, operatorCoun
 			}
 			return nil
 		}
-		pollCtx, endPoll := context.WithTimeout(ctx, newest.Settings().HeartbeatInterval/joinPollsPerHeartbeat)
-		_, _ = q.router.WaitForSnapshot(pollCtx, newest.Number()+1) // Its error ends one poll.
-		endPoll()
+		q.router.pollJoin(ctx, newest)
 	}
 	return context.Cause(ctx)
 }

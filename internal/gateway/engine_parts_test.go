@@ -28,7 +28,7 @@ func TestEngineQueryRestartsIfALaterChunkIsReplacedBeforeItsJoin(t *testing.T) {
 }
 
 // Each key has a whole copy 100 ms after its publication, but every snapshot has one chunk in parts.
-// The planner delays each replacement for the join. Here two operators have whole copies by then, which no earlier snapshot lists.
+// The planner delays each replacement until the whole copies are complete. Here no earlier snapshot lists them.
 func TestEngineQueryEndsUnderContinuousCorrections(t *testing.T) {
 	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "2s", "heartbeat_interval": "2s"})
 	joining := cluster.PutChunkInParts(0, 5, 10)
@@ -43,7 +43,7 @@ func TestEngineQueryEndsUnderContinuousCorrections(t *testing.T) {
 			return
 		case <-time.After(100 * time.Millisecond):
 			next := cluster.PutChunkInParts(end, end+5, end+10)
-			cluster.ReplaceJoiningChunk(joining, 1, 2)
+			cluster.ReplaceJoiningChunk(joining, 1, 2, 3)
 			joining = next
 		}
 	}

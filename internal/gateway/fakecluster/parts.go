@@ -26,11 +26,7 @@ func (c *Cluster) JoinParts(version uint64) {
 	whole := encodeChunk(current.Version(version), 0)
 	whole.Replicas = c.Replicas
 	delta := &pb.SnapshotDelta{LastVersion: current.LastVersion(), Chunks: []*pb.RoutingChunk{whole}}
-	for _, part := range current.Parts(current.Version(version)) {
-		retired := encodeChunk(part, current.Number()+1)
-		retired.Parent, retired.Offset = version, (part.Start-whole.Start)*RowSize
-		delta.Chunks = append(delta.Chunks, retired)
-	}
+	delta.Chunks = append(delta.Chunks, c.encodeReplacedParts(version)...)
 	c.Publish(delta)
 }
 
@@ -50,5 +46,18 @@ func (c *Cluster) ReplaceJoiningChunk(version uint64, workerIDs ...uint32) {
 	replaced.Replicas = workerIDs
 	delta := &pb.SnapshotDelta{LastVersion: current.LastVersion()}
 	delta.Chunks = []*pb.RoutingChunk{replaced, c.addVersion(delta, replaced.Start, replaced.End, delta.LastVersion+1)}
+	delta.Chunks = append(delta.Chunks, c.encodeReplacedParts(version)...)
 	c.Publish(delta)
+}
+
+// encodeReplacedParts returns the parts of version as the next snapshot replaces them.
+func (c *Cluster) encodeReplacedParts(version uint64) (parts []*pb.RoutingChunk) {
+	current := c.Snapshot()
+	whole := current.Version(version)
+	for _, part := range current.Parts(whole) {
+		replaced := encodeChunk(part, current.Number()+1)
+		replaced.Parent, replaced.Offset = version, (part.Start-whole.Start)*RowSize
+		parts = append(parts, replaced)
+	}
+	return parts
 }
