@@ -25,4 +25,8 @@ func TestRerunOfARepairJoinsItsPendingChange(t *testing.T) {
 	for range 2 {
 		assert.Contains(t, w.runCommand(put), "change 2 is pending")
 	}
+	w.runCommand("dataset set events --replicas 1")
+	waitUntil(t, "the repair is visible", func() bool { return strings.Contains(w.runCommand("change status 2"), "is visible") })
+	assert.Contains(t, w.runCommand("change status 1"), "needs --after 1")
+	assert.NotContains(t, w.runCommand("change status 2"), "--after", "a repair stamps no key")
 }

@@ -22,7 +22,9 @@ func TestUndoingARestoreReturnsTheFormat(t *testing.T) {
 		return regexp.MustCompile(`change (\d+)`).FindStringSubmatch(output)[1]
 	}
 
-	w.runCommand("change revert %s --wait", restoreRows(""))
+	changeID := restoreRows("")
+	assert.NotContains(t, w.runCommand("change status %s", changeID), "--after", "--after refuses a restore")
+	w.runCommand("change revert %s --wait", changeID)
 	assert.Contains(t, w.runCommand("dataset list"), "opaque", "after a revert")
 
 	restoreRows("")

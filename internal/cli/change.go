@@ -201,6 +201,8 @@ func writeNextStep(output table, change *pb.Change) {
 		output.addLine("  it was merged into change %d", change.SupersededBy)
 	case change.Reverts != 0:
 		output.addLine("  the revert of an earlier change of its keys needs --after %d", change.Id)
+	case change.NeedsBase:
+		output.addLine("  a change that builds on it needs the snapshot of a read as --based-on")
 	case len(change.Ranges) == 0 || change.SkippedCount+change.SharedCount > 0:
 	case change.AddedCount == 0:
 		output.addLine("  a later change of its requested keys, even an append, needs --after %d", change.Id)

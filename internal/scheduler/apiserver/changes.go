@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apicall"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/submission"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -61,6 +63,29 @@ func (s *apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChange
 	return &pb.SubmitChangesResponse{Results: results}, nil
 }
 
+func (s *apiService) submitChanges(ctx context.Context, message submission.Request, requests []*pb.ChangeRequest) (answers []submission.Answer, err error) {
+	var revertedIDs []uint64
+	for _, request := range requests {
+		if id := request.GetRevertChange(); id != 0 && !message.GetDryRun() && authorizeDataset(ctx, request.GetDataset()) == nil {
+			revertedIDs = append(revertedIDs, id)
+		}
+	}
+	err = s.undoChanges(ctx, revertedIDs, func() (err error) {
+		answers, err = s.submitter.SubmitChanges(ctx, message, requests)
+		return err
+	})
+	for index, answer := range answers {
+		// Only a repetition has a visible addition. Concurrent attempts share its message.
+		if answer.Change.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE && answer.Change.GetAddedCount() > 0 {
+			answers[index].Change = proto.CloneOf(answer.Change)
+			view := s.driver.Lock()
+			answers[index].Change.NeedsBase = view.Catalog().NeedsBase(answer.Change)
+			view.Unlock()
+		}
+	}
+	return answers, err
+}
+
 // checkChange makes the checks that depend on the caller or on this scheduler's
 // configuration, which the state machine therefore cannot make.
 func (s *apiService) checkChange(ctx context.Context, request *pb.ChangeRequest) error {
@@ -94,6 +119,8 @@ func getChange(ctx context.Context, view driver.View, clusterID string, id uint6
 	change, err := view.Core.GetChange(id, view.Now)
 	if caller := apicall.GetCaller(ctx); err == nil && !caller.CanPublish(change.GetDataset()) {
 		return nil, connect.Errorf(connect.CodePermissionDenied, "%s has no access to the dataset of change %d", caller, id)
+	} else if err == nil {
+		change.NeedsBase = view.Catalog().NeedsBase(change)
 	}
 	return change, err
 }

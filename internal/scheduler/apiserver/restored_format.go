@@ -5,7 +5,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
-	"github.com/fathom-archive/chunksched/internal/scheduler/submission"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -38,18 +37,4 @@ func (s *apiService) undoChanges(ctx context.Context, ids []uint64, undo func() 
 		}
 	}
 	return nil
-}
-
-func (s *apiService) submitChanges(ctx context.Context, message submission.Request, requests []*pb.ChangeRequest) (answers []submission.Answer, err error) {
-	var revertedIDs []uint64
-	for _, request := range requests {
-		if id := request.GetRevertChange(); id != 0 && !message.GetDryRun() && authorizeDataset(ctx, request.GetDataset()) == nil {
-			revertedIDs = append(revertedIDs, id)
-		}
-	}
-	err = s.undoChanges(ctx, revertedIDs, func() (err error) {
-		answers, err = s.submitter.SubmitChanges(ctx, message, requests)
-		return err
-	})
-	return answers, err
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestNewLeaderRepairsACheckpointBesideADamagedFloor(t *testing.T) {
@@ -38,14 +38,25 @@ func TestNewLeaderRepairsACheckpointBesideADamagedFloor(t *testing.T) {
 	}
 }
 
-// Without its checkpoint, a head may be a delayed write below the unknown floor.
-func TestDamagedFloorRefusesAHeadWithoutItsCheckpoint(t *testing.T) {
+func TestNewLeaderRepairsAMissingCheckpointBesideADamagedFloor(t *testing.T) {
+	testenv.ExpectFailure(t, `checkpoints/\S+ is missing`)
+	checkRepairOfMissingCheckpoint(t, func(f fixture, floorKey string) { f.replaceObject(floorKey, []byte("other")) })
+}
+
+func TestNewLeaderRepairsAMissingCheckpointBesideAMissingFloor(t *testing.T) {
 	t.Parallel()
+	checkRepairOfMissingCheckpoint(t, func(f fixture, floorKey string) { f.deleteObjects(floorKey) })
+}
+
+func checkRepairOfMissingCheckpoint(t *testing.T, damageFloor func(f fixture, floorKey string)) {
 	f, _ := newMemoryFixture(t, issueScheduler(t))
-	f.writeCollectedArchive(generateRecords(10))
+	records := generateRecords(12)
+	f.writeCollectedArchive(records[:10])
 	floors := f.listKeys("floors")
-	f.replaceObject(floors[len(floors)-1], []byte("other"))
+	damageFloor(f, floors[len(floors)-1])
 	f.deleteObjects(f.listKeys("checkpoints")...)
-	_, err := f.ReadHead(t.Context())
-	assert.ErrorIs(t, err, archive.ErrDamaged)
+	writer := f.NewWriter()
+	f.appendRecords(writer, records, 10, 1)
+	f.compactLog(writer, records, 1)
+	assert.Equal(t, records, f.loadRecords())
 }

@@ -52,6 +52,16 @@ func (r *resolver) selectSeenChanges(requested contents) error {
 	return r.selectOverwrittenStamps(requested.listKeys())
 }
 
+// NeedsBase returns pb.Change.NeedsBase. A repair leaves the stamp of the version that it replaces.
+func (c *Catalog) NeedsBase(status *pb.Change) bool {
+	if status.GetState() != pb.ChangeState_CHANGE_STATE_VISIBLE {
+		return false
+	}
+	stored, _ := c.getStoredChange(status.GetId())
+	version := c.Version(status.GetFirstVersion())
+	return stored.GetReverts() != 0 || !version.IsZero() && version.stamp.change != status.GetId()
+}
+
 // selectOverwrittenStamps finds the other changes that ended between the reverted change and the last seen one. A key
 // keeps only its newest stamp, and the revert of a seen change may have restored what one of them wrote.
 func (r *resolver) selectOverwrittenStamps(keys keySet) error {

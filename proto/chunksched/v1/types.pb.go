@@ -1767,6 +1767,8 @@ type Change struct {
 	Served bool `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"`
 	// In the first answer to a submission: the identical chunks that keep another URL, because it has no base, or has new_objects.
 	KeptUrlCount uint32 `protobuf:"varint,120,opt,name=kept_url_count,json=keptUrlCount,proto3" json:"kept_url_count,omitempty"`
+	// In the answer to GetChange or a submission: id in after_changes does not permit a change of its keys, as after a restore or a repair.
+	NeedsBase bool `protobuf:"varint,121,opt,name=needs_base,json=needsBase,proto3" json:"needs_base,omitempty"`
 	// The cluster that issued id. Schedulers that have lost all disks issue the same IDs again.
 	ClusterId     string `protobuf:"bytes,30,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1990,6 +1992,13 @@ func (x *Change) GetKeptUrlCount() uint32 {
 		return x.KeptUrlCount
 	}
 	return 0
+}
+
+func (x *Change) GetNeedsBase() bool {
+	if x != nil {
+		return x.NeedsBase
+	}
+	return false
 }
 
 func (x *Change) GetClusterId() string {
@@ -2333,7 +2342,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\rrevert_change\x18\v \x01(\x04R\frevertChange\x12!\n" +
 	"\fallow_shrink\x18\x17 \x01(\bR\vallowShrink\x12/\n" +
 	"\x13allow_schema_change\x18\xaa\x01 \x01(\bR\x11allowSchemaChangeB\v\n" +
-	"\t_based_onJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\xf7\a\n" +
+	"\t_based_onJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\x96\b\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x120\n" +
@@ -2367,6 +2376,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"readyCount\x12\x16\n" +
 	"\x06served\x18\x0e \x01(\bR\x06served\x12$\n" +
 	"\x0ekept_url_count\x18x \x01(\rR\fkeptUrlCount\x12\x1d\n" +
+	"\n" +
+	"needs_base\x18y \x01(\bR\tneedsBase\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x1e \x01(\tR\tclusterId\"\xf3\x01\n" +
 	"\bConflict\x12/\n" +
