@@ -204,7 +204,8 @@ func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck,
 	tree, validator := &proof.Builder{}, format.NewValidator(spec, check.KeyField)
 	// Workers have validated bytes with this hash against a known root and format.
 	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified
-	outputs := []io.Writer{hash, tree}
+	parts := newPartHasher(spec.GetParts())
+	outputs := []io.Writer{hash, tree, parts}
 	object.Progress = progress
 	if !isDescribed {
 		outputs = append(outputs, validator)
@@ -215,6 +216,9 @@ func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck,
 	actual := hex.EncodeToString(hash.Sum(nil))
 	if actual != spec.GetSha256() {
 		return fmt.Errorf("%w: the SHA-256 of %s is %s, expected %s", errOtherContents, spec.GetUrl(), actual, spec.GetSha256())
+	}
+	if parts.err != nil {
+		return parts.err
 	}
 	root, _ := tree.Finish()
 	// The core replaces a visible version's false root by that of the report.

@@ -77,6 +77,11 @@ func (s *State) ArePartsHeld(version Version) bool {
 	return len(version.PartSpecs()) > 0 && !s.needsObjectRead(version) && !slices.ContainsFunc(version.PartSpecs(), isMissing)
 }
 
+// IsHeldForOtherContents reports whether workers may reuse bytes with digest that came from another object than that of version.
+func (s *State) IsHeldForOtherContents(digest [sha256.Size]byte, version Version) bool {
+	return slices.ContainsFunc(s.listFormerVersions(digest), func(former Version) bool { return former.GetWhole().SHA256() != version.SHA256() })
+}
+
 // PartCharges sums the charges of all replicas of parts, including the retained ones.
 func (s *State) PartCharges() (total int64) {
 	for _, charge := range s.totals.PartBytes {

@@ -163,6 +163,7 @@ func (l *leader) startObjectChecks() {
 				Holders: listRootHolders(task.version),
 			}
 			check.Spec.OriginChecksum = l.state.GetComparableChecksum(task.version)
+			l.requirePartHashes(task.version, check.Spec)
 			check.Tables = l.describeTableCheck(task)
 			l.core.output.CheckObject(check)
 		}
