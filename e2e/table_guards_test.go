@@ -196,7 +196,7 @@ func TestUnreadableReplacedObjectDelaysNoChangeForEver(t *testing.T) {
 	c.runCommand(forcedImport + " --allow-shrink")
 }
 
-func TestColumnOfNullsKeepsTheTypeOfItsNeighbors(t *testing.T) {
+func TestChunkOfNullsDoesNotConnectTwoTypes(t *testing.T) {
 	c := startPythonCluster(t, "pyarrow.parquet")
 	c.runScript("e2e/testdata/write_null_columns.py", c.objectDirectory)
 	c.runCommand("dataset create nulls --replicas 1")
@@ -206,7 +206,8 @@ func TestColumnOfNullsKeepsTheTypeOfItsNeighbors(t *testing.T) {
 		return "chunk import nulls manifest.jsonl --wait"
 	}
 	c.runCommand("%s", importFile("first", 0))
-	c.runCommand("%s", importFile("nulls", 1))
-	assert.Contains(t, c.runFailingCommand("%s", importFile("number", 2)), `column "memo" has the type INT64, expected STRING`)
-	c.runCommand("%s", importFile("text", 2))
+	assert.Contains(t, c.runFailingCommand("%s", importFile("nulls", 1)), `column "memo" has the type NULL, expected STRING`)
+	c.runCommand("%s --allow-schema-change", importFile("nulls", 1))
+	assert.Contains(t, c.runFailingCommand("%s", importFile("number", 2)), `column "memo" has the type INT64, expected NULL`)
+	c.runCommand("%s --allow-schema-change", importFile("text", 2))
 }

@@ -6,8 +6,10 @@
 
 **Cause.** A match with any reference sufficed, an unreadable reference was skipped, and a stated hash was believed.
 
-**Fix.** An addition must keep the tables, columns and types of every chunk that it replaces. A pending chunk is a reference only as the predecessor, or if it adjoins. `Apply` still accepts a hash that matches any former reference, so the resolver drops a hash that fails the new rule, and the leader verifies the others. An unreadable reference counts by its stored hash, or else fails the change. NULL matches any type, and the nearest chunks with a type decide for it.
+**Fix.** An addition must keep the tables, columns and types of every chunk that it replaces. A pending chunk is a reference only as the predecessor, or if it adjoins. `Apply` still accepts a hash that matches any former reference, so the resolver drops a hash that fails the new rule, and the leader verifies the others. An unreadable reference counts by its stored hash, or else fails the change.
 
-**Cost.** A correction that adopts a neighbor's type needs `--allow-schema-change`. After more than 16 chunks of nulls, a column can change its type unnoticed. The rule holds while an upgraded scheduler leads.
+**Cost.** A correction that adopts a neighbor's type needs `--allow-schema-change`. The rule holds while an upgraded scheduler leads.
 
-**Tests.** `TestNeighborDoesNotLetACorrectionDropAColumnOrTable`, `TestImportCannotDropAColumnThatItsNeighborLacks`, `TestDistantPendingChunkIsNoSchemaReference`, `TestNeitherAStatedHashNorAMissingObjectWaivesTheSchemaGuard`, `TestColumnOfNullsKeepsTheTypeOfItsNeighbors`, `TestNullMatchesAnyType`.
+**Failed attempt.** NULL matched any type, and the nearest chunks with a type decided for it. Another tester then published INT64 beside DOUBLE through one chunk of nulls, and filters on that column failed. DuckDB, pyarrow and polars also fail on a range whose first file has the type NULL, which no change of the guard or the scan prevents. So such a column is refused again.
+
+**Tests.** `TestNeighborDoesNotLetACorrectionDropAColumnOrTable`, `TestImportCannotDropAColumnThatItsNeighborLacks`, `TestDistantPendingChunkIsNoSchemaReference`, `TestNeitherAStatedHashNorAMissingObjectWaivesTheSchemaGuard`, `TestChunkOfNullsDoesNotConnectTwoTypes`. `TestColumnOfNullsIsNoSchemaChange` is expected to fail.

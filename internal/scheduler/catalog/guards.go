@@ -8,9 +8,6 @@ import (
 
 // This file selects what the leader compares an added Parquet or ZIP chunk with. Apply uses none of it.
 
-// maxDistantReferences on each side can determine the type of a column that is NULL in the nearest chunks.
-const maxDistantReferences = 16
-
 // SchemaReferences are the chunks whose schemas an addition is compared with.
 type SchemaReferences struct {
 	// Removed has one overlapped chunk for each schema. The addition must have all their tables, columns and types.
@@ -57,20 +54,6 @@ func (r SchemaReferences) AreMatchedBy(schemaHash uint64) bool {
 		return !slices.ContainsFunc(r.Removed, differs)
 	}
 	return IsKnownSchema(schemaHash, r.Neighbors)
-}
-
-// ListDistantReferences returns the visible chunks before the range, and then those after it, each starting with the nearest.
-func (d Dataset) ListDistantReferences(start, end int64) (references []Version) {
-	for previous, _ := d.visible.FindNeighbors(start); !previous.IsZero() && len(references) < maxDistantReferences; previous, _ = d.visible.FindNeighbors(previous.start) {
-		references = append(references, previous)
-	}
-	maxCount := len(references) + maxDistantReferences
-	for next := range d.IterateVisibleFrom(end) {
-		if references = append(references, next); len(references) == maxCount {
-			break
-		}
-	}
-	return slices.DeleteFunc(references, func(version Version) bool { return !version.mayHaveSchema() })
 }
 
 // requireSchemaChecks follows the resolution of formats. Apply accepts a schema_hash that matches

@@ -86,8 +86,6 @@ func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash
 		}
 		if difference := schema.DescribeDifference(expected); difference != "" {
 			differenceErr = cmp.Or(differenceErr, newSchemaError(reference, difference))
-		} else if err := c.compareUndeterminedTypes(ctx, schema.SelectUndetermined(expected), hash, check.DistantSchemas); err != nil {
-			differenceErr = cmp.Or(differenceErr, err)
 		} else {
 			isMatched = true
 		}
@@ -96,30 +94,6 @@ func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash
 		return nil
 	}
 	return cmp.Or(readErr, differenceErr)
-}
-
-// compareUndeterminedTypes keeps a chunk of nulls from connecting two types of one column.
-func (c *Checker) compareUndeterminedTypes(ctx context.Context, columns format.Schema, hash uint64, references []schedulercore.Reference) error {
-	for _, reference := range references {
-		if len(columns) == 0 || reference.SchemaHash == hash {
-			break
-		}
-		expected, err := c.readReferenceSchema(ctx, reference)
-		if err != nil {
-			return err
-		}
-		shared := format.Schema{}
-		for name := range columns {
-			if columnType, exists := expected[name]; exists {
-				shared[name] = columnType
-			}
-		}
-		if loss := columns.DescribeLoss(shared); loss != "" {
-			return newSchemaError(reference, loss)
-		}
-		columns = columns.SelectUndetermined(expected)
-	}
-	return nil
 }
 
 // readReferenceSchema returns nil for a chunk that never had a schema. Any error is a *referenceError.

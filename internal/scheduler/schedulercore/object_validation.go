@@ -30,10 +30,9 @@ type TableCheck struct {
 	ValidatesKeys, ReadsJSONTables bool
 	// StatedSchemaHash must be that of the object, unless it is zero.
 	StatedSchemaHash uint64
-	// ComparesSchema applies the rule of catalog.SchemaReferences. The first of DistantSchemas
-	// that has a type for it determines a column that is NULL in the matching reference.
-	ComparesSchema                                  bool
-	RemovedSchemas, NeighborSchemas, DistantSchemas []Reference
+	// ComparesSchema applies the rule of catalog.SchemaReferences.
+	ComparesSchema                  bool
+	RemovedSchemas, NeighborSchemas []Reference
 	// AddedChunks must have no table that is much smaller than in RemovedChunks.
 	AddedChunks   []*pb.ChunkSpec
 	RemovedChunks []Reference
@@ -60,7 +59,6 @@ func DescribeReferences(versions []catalog.Version) (references []Reference) {
 func (c *TableCheck) RequireSchema(dataset catalog.Dataset, start, end int64) {
 	references := dataset.SelectSchemaReferences(start, end)
 	c.ComparesSchema, c.RemovedSchemas, c.NeighborSchemas = true, DescribeReferences(references.Removed), DescribeReferences(references.Neighbors)
-	c.DistantSchemas = DescribeReferences(dataset.ListDistantReferences(start, end))
 }
 
 // describeTableCheck returns nil if the version needs none, or its format is not yet known.
