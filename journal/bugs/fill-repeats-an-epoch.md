@@ -10,6 +10,8 @@
 
 Numbers can still repeat if the first fill's history had a recovery of its own, and none of its nodes reaches the second fill. An epoch has 13 bits, which cannot hold a time as well, and wider numbers would exceed 2^53.
 
+**Regression.** Another tester filled from a backup that preceded three accepted losses. The nodes were 195 epochs ahead, beyond the 100 that a node may claim, and stayed refused. That limit no longer applies to the epoch of a worker's archive proof, which only a scheduler can issue.
+
 **Cost.** A cluster has room for about 120 successive accepted losses. Schedulers of v0.4.0 need more memory for the replica records of such an epoch.
 
-**Tests.** `TestSecondFillFromOneBackupRepeatsNoNumber`.
+**Tests.** `TestSecondFillFromOneBackupRepeatsNoNumber`, `TestProvenEpochCountsAfterAnyNumberOfAcceptedLosses`.

@@ -17,7 +17,7 @@ import (
 // tries each scheduler about once in each.
 const foreignNodeTimeouts = 5
 
-// maxEpochIncrease bounds the recoveries that nodes can prove to have followed a backup.
+// maxEpochIncrease bounds the epochs that nodes can claim, without a pb.ArchiveProof, to have followed a backup.
 // Without it, one false Hello would use up all epochs.
 const maxEpochIncrease = 100
 
@@ -25,7 +25,8 @@ const maxEpochIncrease = 100
 type foreignNode struct {
 	name, clusterID string
 	expiresAt       time.Duration
-	epoch           uint64
+	// provenEpoch is that of its authentic proof, or zero.
+	epoch, provenEpoch uint64
 }
 
 // acceptHello returns the answer to a node's Hello, or why it is refused.
@@ -47,10 +48,12 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	isUnused := !isGateway || hello.GetApplied() != 0
 	if canChangeCluster := hello.GetHasNoChunks() && (c.wasRestored() || c.hasPublished() && isUnused); c.namesOtherCluster(hello) && !canChangeCluster {
 		expiresAt := now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()
-		c.recordForeignNode(foreignNode{name, truncateMessage(hello.GetClusterId()), expiresAt, nodeprotocol.GetEpoch(hello.GetApplied())}, isGateway)
+		node := foreignNode{name: name, clusterID: truncateMessage(hello.GetClusterId()), expiresAt: expiresAt, epoch: nodeprotocol.GetEpoch(hello.GetApplied())}
 		if c.isAuthentic(hello.GetClusterId(), hello.GetArchiveProof()) {
+			node.provenEpoch = nodeprotocol.GetEpoch(hello.GetArchiveProof().GetEpochStart())
 			c.provenForeignWorker = foreignNode{clusterID: hello.GetClusterId(), expiresAt: expiresAt}
 		}
+		c.recordForeignNode(node, isGateway)
 		if err := c.CheckNotAwaitingRestore(now); err != nil && !c.hasPublished() {
 			// These gateways connected first. Their next Welcome makes them discard the empty snapshot.
 			for _, header := range c.gateways.listHeaders() {
@@ -64,7 +67,11 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	if epoch, own := nodeprotocol.GetEpoch(hello.GetApplied()), nodeprotocol.GetEpoch(c.state.Number()); epoch > own && !c.namesOtherCluster(hello) {
 		if c.leader != nil {
 			c.leader.observeLostNumber(hello.GetApplied(), now)
-			c.leader.observeEvidence(c.verifyEvidence(hello.GetArchiveProof(), hello.GetRevokedNodes()))
+			evidence := c.verifyEvidence(hello.GetArchiveProof(), hello.GetRevokedNodes())
+			if provenEpoch := nodeprotocol.GetEpoch(evidence.proof.GetEpochStart()); provenEpoch > own {
+				c.leader.recordLostEpoch(provenEpoch, now)
+			}
+			c.leader.observeEvidence(evidence)
 		}
 		return nil, catalog.Errorf(catalog.Unavailable, "node %q has epoch %d, and this scheduler has epoch %d", name, epoch, own)
 	}
@@ -110,7 +117,11 @@ func (c *Core) recordForeignNode(node foreignNode, isGateway bool) {
 // FindRefusedEpoch returns the highest plausible epoch of the nodes that were refused for having the cluster ID of backup.
 func (c *Core) FindRefusedEpoch(backup *placement.State) (epoch uint64) {
 	for _, node := range append([]foreignNode{c.foreignGateway}, c.foreignWorkers...) {
-		if node.clusterID == backup.ClusterID() && node.epoch < nodeprotocol.GetEpoch(backup.Number())+maxEpochIncrease {
+		if node.clusterID != backup.ClusterID() {
+			continue
+		}
+		epoch = max(epoch, node.provenEpoch)
+		if node.epoch < nodeprotocol.GetEpoch(backup.Number())+maxEpochIncrease {
 			epoch = max(epoch, node.epoch)
 		}
 	}

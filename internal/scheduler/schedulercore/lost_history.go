@@ -23,7 +23,13 @@ func (l *leader) observeArchivedSequence(witness string, sequence uint64) {
 // observeLostNumber takes a number that a node has from before this recovery.
 func (l *leader) observeLostNumber(number uint64, now time.Duration) {
 	epoch, own := nodeprotocol.GetEpoch(number), nodeprotocol.GetEpoch(l.state.Number())
-	if l.state.IsRestoring() && epoch >= own && epoch < own+maxEpochIncrease && epoch > l.recovery.nodeEpoch {
+	if epoch >= own && epoch < own+maxEpochIncrease {
+		l.recordLostEpoch(epoch, now)
+	}
+}
+
+func (l *leader) recordLostEpoch(epoch uint64, now time.Duration) {
+	if l.state.IsRestoring() && epoch > l.recovery.nodeEpoch {
 		l.recovery.nodeEpoch, l.recovery.nodeEpochAt = epoch, now
 	}
 }
