@@ -8,6 +8,8 @@
 
 **Fix.** The planner decides no change before the leader has validated the footers of each Parquet or ZIP chunk. With parts or such workers it also reads the JSON Lines tables. A chunk in parts needs the origin's attestation or a scheduler's SHA-256. The schedulers' shared hash does not suffice, because it gives the root, which only a whole copy ties to the SHA-256. The results are in the leader's memory, so `Apply` is unchanged.
 
+**Regression.** Another tester imported files of 1,000 row groups without statistics, which delayed a put in another dataset by over 20 s. Each row group took one request, under a lock of the whole process. Sequential small reads now share requests of 1 MiB, only a key column above 1 MiB is read under that lock, and a slow check yields its slot.
+
 **Cost.** About three ranged requests for each Parquet chunk or table, beside the downloads, and again after a failover. The table has a rewrite of 500 MB in parts, in six minutes of `scenarios/fathom.yaml` without its events (seed 1, 35 rewrites). The simulator does not model the footers, and real processes were not timed.
 
 | `origin_checksums` | v0.4.0, median and worst | now |
@@ -17,4 +19,4 @@
 
 **Remains.** The CRC-64/NVME of an attestation comes from the publisher, who is trusted with its datasets and could forge it.
 
-**Tests.** `TestEveryPathRefusesEveryInvalidFile`, `TestPartsOfAnotherFileAreRefused`, `TestEachLeaderValidatesFootersBeforeTheDecision`, `TestDetectedFormatIsValidatedBeforeTheDecision`.
+**Tests.** `TestKeysOfSmallRowGroupsShareRequests`, `TestReadOfAKeyColumnBlocksNoOtherValidation`, `TestEveryPathRefusesEveryInvalidFile`, `TestPartsOfAnotherFileAreRefused`, `TestEachLeaderValidatesFootersBeforeTheDecision`, `TestDetectedFormatIsValidatedBeforeTheDecision`.

@@ -8,6 +8,8 @@
 
 **Fix.** The leader compares the rows of Parquet chunks and tables. `CheckChunks` applies the same code before a put's upload and in a dry run, and replaces the client's own comparison.
 
-**Cost.** The import of a truncated Parquet file now fails after its submission. JSON Lines is still compared by bytes, since counting its rows needs a whole read. A dry run does not compare the chunks of one import with each other.
+**Regression.** Another tester moved the leadership to v0.4.0 while a truncated correction was pending, and 10 rows replaced 1,000: that release compares only bytes, at the submission. So the leader compares the rows before it accepts a change that has under half the bytes, and refuses the change if they are unreadable.
 
-**Tests.** `TestShrinkGuardComparesTheRowsOfParquet`, `TestPutCannotEmptyASmallTable`.
+**Cost.** That comparison must fit in the call's timeout, so a merge or recompression of hundreds of chunks can need `--allow-shrink`. A truncated file with over half the bytes fails after its submission, and a leader of v0.4.0 publishes it, as before. JSON Lines is still compared by bytes, since counting its rows needs a whole read. A dry run does not compare the chunks of one import with each other.
+
+**Tests.** `TestShrinkGuardComparesTheRowsOfParquet`, `TestPutCannotEmptyASmallTable`, `TestParquetWithUnderHalfTheBytesIsPendingOnlyAfterItsRowsHavePassed`.

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -42,6 +44,13 @@ type ParquetSummary struct {
 	HasRows bool
 }
 
+// keyColumnExtent is the key column of a row group whose statistics do not cover every key.
+type keyColumnExtent struct {
+	metadata   ColumnMetadata
+	groupIndex int
+	rowCount   int64
+}
+
 // ValidateParquet checks a file against the range of chunk. It reads the footer, and the
 // key column of each row group whose statistics do not cover every key.
 func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) (summary ParquetSummary, err error) {
@@ -49,6 +58,7 @@ func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 	if err != nil {
 		return summary, err
 	}
+	release = sync.OnceFunc(release)
 	defer release()
 	dataEnd := file.Size() - parquetTrailerSize - int64(len(footer))
 	metadata, err := decodeFooter(footer)
@@ -64,6 +74,7 @@ func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 		return summary, err
 	}
 	keys := keyChecker{file: file, column: keyColumn, chunk: chunk}
+	var uncovered []keyColumnExtent
 	for groupIndex, group := range metadata.RowGroups {
 		for index, column := range group.Columns {
 			if err := checkColumnExtent(&column.MetaData, dataEnd); err != nil {
@@ -77,9 +88,25 @@ func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 		if keyColumn == nil || keyIndex >= len(group.Columns) {
 			return summary, newParquetError("it has no numeric column %q to check against the range: a dataset names its key with --key-field, and the format opaque has no checks", keyField)
 		}
-		defect, err := keys.findDefect(&group.Columns[keyIndex].MetaData, group.NumRows)
+		column := group.Columns[keyIndex].MetaData
+		if defect := keys.checkStatistics(&column.Statistics); defect != nil {
+			return summary, keys.newGroupError(groupIndex, defect)
+		}
+		if !keys.coversEveryKey(&column.Statistics) {
+			column.Statistics = columnStatistics{}
+			uncovered = append(uncovered, keyColumnExtent{column, groupIndex, group.NumRows})
+		}
+	}
+	if len(uncovered) > 0 {
+		// The reads of a slow source must hold neither the footer nor its share of footerBytes.
+		keys.column = new(*keyColumn)
+		keys.column.Name = strings.Clone(keyColumn.Name)
+		release()
+	}
+	for _, extent := range uncovered {
+		defect, err := keys.findDefectInPages(&extent.metadata, extent.rowCount)
 		if defect != nil {
-			err = newParquetError("row group %d, column %.80q: %.300v", groupIndex, keyColumn.Name, defect)
+			err = keys.newGroupError(extent.groupIndex, defect)
 		}
 		if err != nil {
 			return summary, err

@@ -96,15 +96,13 @@ type keyChecker struct {
 	decodedBytes int64
 }
 
-// findDefect checks one row group. err is a failure to read the file.
-func (k *keyChecker) findDefect(metadata *ColumnMetadata, rowCount int64) (defect, err error) {
-	statistics := &metadata.Statistics
+func (k *keyChecker) checkStatistics(statistics *columnStatistics) error {
 	// Min and Max are the fields of older writers. They are values of the column too.
-	defect = k.checkKeys(statistics.NullCount.V, statistics.MinValue, statistics.MaxValue, statistics.Min, statistics.Max)
-	if defect != nil || k.coversEveryKey(statistics) {
-		return defect, nil
-	}
-	return k.findDefectInPages(metadata, rowCount)
+	return k.checkKeys(statistics.NullCount.V, statistics.MinValue, statistics.MaxValue, statistics.Min, statistics.Max)
+}
+
+func (k *keyChecker) newGroupError(groupIndex int, defect error) error {
+	return newParquetError("row group %d, column %.80q: %.300v", groupIndex, k.column.Name, defect)
 }
 
 func (k *keyChecker) coversEveryKey(statistics *columnStatistics) bool {

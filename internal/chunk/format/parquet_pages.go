@@ -16,11 +16,14 @@ import (
 
 const valueBatchSize = 256
 
-// keyColumnMutex lets a process hold one key column in memory at a time.
+// maxUnlockedKeyColumnSize is read without keyColumnMutex, so that the latency of one source delays no other file.
+const maxUnlockedKeyColumnSize = 1 << 20
+
+// keyColumnMutex lets a process decode one key column at a time, and hold one above maxUnlockedKeyColumnSize.
 var keyColumnMutex sync.Mutex
 
-// findDefectInPages is findDefect without statistics. The library gets a file of the key
-// column alone, so that it decodes only what has passed the limits.
+// findDefectInPages checks one row group. err is a failure to read the file. The library gets a file of
+// the key column alone, so that it decodes only what has passed the limits.
 func (k *keyChecker) findDefectInPages(metadata *ColumnMetadata, rowCount int64) (defect, err error) {
 	if metadata.TotalCompressedSize > maxKeyColumnSize {
 		return newLimitError("it has %d bytes, expected at most %d", metadata.TotalCompressedSize, maxKeyColumnSize), nil
@@ -29,13 +32,20 @@ func (k *keyChecker) findDefectInPages(metadata *ColumnMetadata, rowCount int64)
 	if err != nil {
 		return nil, err
 	}
-	keyColumnMutex.Lock()
-	defer keyColumnMutex.Unlock()
+	isLarge := metadata.TotalCompressedSize > maxUnlockedKeyColumnSize
+	if isLarge {
+		keyColumnMutex.Lock()
+		defer keyColumnMutex.Unlock()
+	}
 	dataEnd := len(parquetMagic) + int(metadata.TotalCompressedSize)
 	file := append(make([]byte, dataEnd, dataEnd+len(trailer)), trailer...)
 	pages := file[copy(file, parquetMagic):dataEnd]
 	if err := readSection(k.file, pages, GetColumnStart(metadata)); err != nil {
 		return nil, err
+	}
+	if !isLarge {
+		keyColumnMutex.Lock()
+		defer keyColumnMutex.Unlock()
 	}
 	if defect = k.checkPageLimits(pages, metadata.Codec); defect == nil {
 		defect = k.checkKeyFile(file, rowCount)

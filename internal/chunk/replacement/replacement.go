@@ -57,7 +57,12 @@ func New(additions []*pb.ChunkSpec, replaced []*pb.KeyRange) Replacement {
 // CompareWith takes disjoint chunks in key order. It leaves Parquet and ZIP chunks that keep their format to
 // TableSizes, because a small file is mostly footer.
 func (r Replacement) CompareWith(former []*pb.ChunkSpec) []Shrinkage {
-	return append(r.findUncoveredKeys(former), r.findSmallerAdditions(former)...)
+	return append(r.findUncoveredKeys(former), r.findSmallerAdditions(former, false)...)
+}
+
+// CompareBytesWith is CompareWith for chunks whose rows are not compared. It ignores formats and uncovered keys.
+func (r Replacement) CompareBytesWith(former []*pb.ChunkSpec) []Shrinkage {
+	return r.findSmallerAdditions(former, true)
 }
 
 func (r Replacement) findUncoveredKeys(former []*pb.ChunkSpec) (found []Shrinkage) {
@@ -79,12 +84,12 @@ func (r Replacement) findUncoveredKeys(former []*pb.ChunkSpec) (found []Shrinkag
 	return found
 }
 
-func (r Replacement) findSmallerAdditions(former []*pb.ChunkSpec) (found []Shrinkage) {
+func (r Replacement) findSmallerAdditions(former []*pb.ChunkSpec, ignoresFormats bool) (found []Shrinkage) {
 	// parts holds the additions that former chunks connect.
 	var parts []Shrinkage
 	comparesBytes := false
 	compareParts := func() {
-		if comparesBytes {
+		if comparesBytes || ignoresFormats {
 			found = append(found, findSmallerParts(parts)...)
 		}
 		parts, comparesBytes = parts[:0], false

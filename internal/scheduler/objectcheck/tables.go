@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,11 +63,21 @@ func readReference[Result any](ctx context.Context, c *Checker, reference schedu
 
 // CheckTables applies check.Tables to the object of check.Spec, and records what has passed in report.
 func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
-	file, err := c.openTables(ctx, check.Spec)
+	object, err := c.openObject(ctx, check.Spec)
 	if err != nil {
 		return err
 	}
+	if check.Version != 0 {
+		object.Progress = c.newRateMonitor(check.Version, rateIntervalCycles*c.process.GetSettings().Cycle)
+	}
+	file := openCachedObject(object)
 	tables, chunkFormat := check.Tables, check.Spec.GetFormat()
+	for index := range tables.RemovedSchemas {
+		// An object of equal size would pass for the former one.
+		if isAnyOverwritten(tables.RemovedSchemas[index:index+1], []*pb.ChunkSpec{check.Spec}) {
+			tables.RemovedSchemas[index].HasWrongObject = true
+		}
+	}
 	hash, err := c.checkSchema(ctx, tables, func() (format.Schema, error) { return format.ReadSchema(file, chunkFormat) })
 	if err != nil {
 		return err
@@ -88,6 +100,13 @@ func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectChe
 // compareTableSizes applies the rule of package replacement to each table of the added chunks. readOwnSizes is for check.Spec.
 func (c *Checker) compareTableSizes(ctx context.Context, check schedulercore.ObjectCheck, readOwnSizes func() (map[string]int64, error)) error {
 	addedChunks, removedChunks := check.Tables.AddedChunks, check.Tables.RemovedChunks
+	if isAnyOverwritten(removedChunks, addedChunks) {
+		// Only the catalog still describes such a chunk, and it has no row count.
+		if shrinkages := check.Tables.CompareBytes(); len(shrinkages) > 0 {
+			return shrinkages[0].BuildError()
+		}
+		return nil
+	}
 	addedSizes, removedSizes := make([]map[string]int64, len(addedChunks)), make([]map[string]int64, len(removedChunks))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentTableReads)
@@ -125,6 +144,18 @@ func (c *Checker) compareTableSizes(ctx context.Context, check schedulercore.Obj
 	return added.CompareWith(removed)
 }
 
+// isAnyOverwritten reports whether one of added has other bytes at the URL of one of removed.
+func isAnyOverwritten(removed []schedulercore.Reference, added []*pb.ChunkSpec) bool {
+	hashesByURL := map[string]string{}
+	for _, chunk := range added {
+		hashesByURL[chunk.GetUrl()] = chunk.GetSha256()
+	}
+	return slices.ContainsFunc(removed, func(reference schedulercore.Reference) bool {
+		hash, exists := hashesByURL[reference.Spec.GetUrl()]
+		return exists && !strings.EqualFold(hash, reference.Spec.GetSha256())
+	})
+}
+
 // readSiblingSizes does not wrap its error, because the sibling's own check classifies that.
 func (c *Checker) readSiblingSizes(ctx context.Context, chunk *pb.ChunkSpec) (sizes map[string]int64, _ error) {
 	file, err := c.openTables(ctx, chunk)
@@ -139,5 +170,9 @@ func (c *Checker) readSiblingSizes(ctx context.Context, chunk *pb.ChunkSpec) (si
 
 func (c *Checker) openTables(ctx context.Context, spec *pb.ChunkSpec) (*io.SectionReader, error) {
 	object, err := c.openObject(ctx, spec)
-	return io.NewSectionReader(newRangeCache(object, object.Size), 0, object.Size), err
+	return openCachedObject(object), err
+}
+
+func openCachedObject(object origin.ObjectReader) *io.SectionReader {
+	return io.NewSectionReader(newRangeCache(object, object.Size), 0, object.Size)
 }

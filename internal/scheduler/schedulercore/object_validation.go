@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -36,6 +37,15 @@ type TableCheck struct {
 	// AddedChunks must have no table that is much smaller than in RemovedChunks.
 	AddedChunks   []*pb.ChunkSpec
 	RemovedChunks []Reference
+}
+
+// CompareBytes compares the sizes of the objects of AddedChunks and RemovedChunks.
+func (c *TableCheck) CompareBytes() []replacement.Shrinkage {
+	var removed []*pb.ChunkSpec
+	for _, reference := range c.RemovedChunks {
+		removed = append(removed, reference.Spec)
+	}
+	return replacement.New(c.AddedChunks, nil).CompareBytesWith(removed)
 }
 
 // Reference is a chunk that an addition is compared with.

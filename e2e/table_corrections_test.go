@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// A leader of v0.4.0 would publish such a change if it were pending.
+func TestParquetWithUnderHalfTheBytesIsPendingOnlyAfterItsRowsHavePassed(t *testing.T) {
+	c := startImportCluster(t)
+	c.writeManifest("former", 0, 5000, encodeKeys(t, 0, 5000, true, 0))
+	c.runCommand(forcedImport)
+	c.writeManifest("truncated", 0, 5000, encodeKeys(t, 0, 10, true, 0))
+	const submission = "chunk import events manifest.jsonl --force"
+	assert.Contains(t, c.runFailingCommand(submission), "only 10 rows")
+	c.failsFormerObjects.Store(true)
+	assert.Contains(t, c.runFailingCommand(submission), "the rows cannot be compared now")
+	c.runCommand(forcedImport + " --allow-shrink")
+}
+
+func TestParquetCorrectionAtTheSameURLKeepsItsGuards(t *testing.T) {
+	c := startImportCluster(t)
+	c.writeManifest("object", 0, 5000, encodeKeys(t, 0, 5000, true, 0))
+	c.runCommand(forcedImport)
+	c.writeManifest("object", 0, 5000, encodeKeys(t, 0, 4000, true, 1))
+	c.runCommand(forcedImport)
+	c.writeManifest("object", 0, 5000, encodeKeys(t, 0, 10, true, 1))
+	c.requireRefusal("would replace all")
+	c.writeManifest("object", 0, 5000, encodeKeys(t, 0, 5000, false, 1))
+	assert.Contains(t, c.runFailingCommand(forcedImport+" --allow-shrink"), "--allow-schema-change")
+}
