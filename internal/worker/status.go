@@ -135,11 +135,11 @@ func isDrainedByAdministrator(core workercore.Status) bool {
 	return core.Worker.GetDraining() && !core.Worker.GetDrainIsVoluntary()
 }
 
-// isDrained is false for a voluntary drain that is about to end. The schedulers take no inventory of a worker
-// that is dead because nobody reaches it, and do not wait for the deletions of a quarantined one.
+// isDrained is false for a voluntary drain that is about to end. The schedulers do not wait
+// for the deletions of a quarantined worker.
 func isDrained(core workercore.Status) bool {
 	isLasting := core.Leaving && core.Worker.GetDraining() || isDrainedByAdministrator(core)
-	hasAllRecords := core.Worker.GetReconciled() || core.Worker.GetLiveness() == pb.Liveness_LIVENESS_DEAD
+	hasAllRecords := core.Worker.GetReconciled() || nodeprotocol.AreRecordsCompleteWithoutInventory(core.Worker.GetLiveness(), core.Incarnation)
 	remainingCount := core.EntryCount
 	if core.Worker.GetQuarantineReason() != "" {
 		remainingCount -= core.DeletionCount

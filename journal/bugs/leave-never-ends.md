@@ -11,3 +11,5 @@
 **Cost.** Files can remain on the disk after the command.
 
 **Tests.** `TestLeaveEndsWhenTheSchedulersCountNoReplica`.
+
+**Regression**, found by an independent tester (a model) of these fixes. The schedulers then limited their rule to clusters without a recovery, and the worker's copy of it stayed. An unreachable worker that had missed a recovery was called safe to switch off with a chunk's only copy. Both now call one function. After a recovery, the leave of an unreachable worker therefore waits until it is reached. Test: `TestLeaveAfterARecoveryWaitsForTheInventory`.

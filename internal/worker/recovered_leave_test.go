@@ -1,0 +1,19 @@
+package worker
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestLeaveAfterARecoveryWaitsForTheInventory(t *testing.T) {
+	record := &pb.WorkerStatus{Liveness: pb.Liveness_LIVENESS_DEAD, Draining: true, DrainIsVoluntary: true}
+	status := workercore.Status{Worker: record, Incarnation: 1<<nodeprotocol.EpochShift + 5, InContact: true, Leaving: true}
+	assert.False(t, isDrained(status))
+	record.Liveness, record.Reconciled = pb.Liveness_LIVENESS_ALIVE, true
+	assert.True(t, isDrained(status))
+}
