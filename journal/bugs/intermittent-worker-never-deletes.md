@@ -11,3 +11,5 @@
 **Cost.** One periodic cycle in a silence timeout can go to these drops. A change of the leader costs a draining worker one more retention. A retired copy of a visible version on a worker that is not draining still gets a new retention.
 
 **Tests.** `TestReturningWorkerDropsACopyThatHasLeftTheCatalog`, `TestDrainKeepsARetentionThatEndedWhileItsWorkerWasDead`.
+
+**Regression**, found by an independent tester (a model) of these fixes. A returning worker deleted the last routed copy of a version that had been replaced in its absence, because the copy's new record counted as its own substitute. No copy of a replaced version is now dropped early before that version's retention ends. Test: `TestReturningWorkerKeepsACopyWhileItsReplacedVersionIsRetained`.

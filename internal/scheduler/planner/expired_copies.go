@@ -69,7 +69,8 @@ func (c *Collector) PlanExpiredCopies(step *Step) bool {
 		if replica.IsZero() || entry.since <= step.ExpiredNumber {
 			return true
 		}
-		if !step.IsFull() && !isNeededRoute(entry.version, replica, step.ExpiredNumber) && c.state.CanDrop(entry.version, replica, number) {
+		// Snapshots route a replaced version to every retired copy, including one that has just been recorded.
+		if !step.IsFull() && !isRetainedVersion(entry.version, step.ExpiredNumber) && c.state.CanDrop(entry.version, replica, number) {
 			step.Add(&pb.Operation{Kind: placement.OpDrop, Version: entry.version.ID(), Worker: entry.worker.ID(), Incarnation: entry.worker.Incarnation()})
 		}
 		return false

@@ -45,11 +45,16 @@ func (h *hotReplicas) reviewReadReplacedVersions() {
 	}
 }
 
+// isRetainedVersion reports whether the version is replaced, and its retention has not ended.
+func isRetainedVersion(version placement.Version, expiredNumber uint64) bool {
+	return version.Phase() == catalog.Replaced && version.ReplacedAt() > expiredNumber
+}
+
 // isNeededRoute reports whether the copy, although its own retention has ended, serves a replaced
 // version that has no eligible holder with a running retention.
 func isNeededRoute(version placement.Version, replica placement.Replica, expiredNumber uint64) bool {
 	isServing := func(other placement.Replica) bool {
 		return other.State() == placement.Retired && other.Since() > expiredNumber && other.Worker().IsEligible()
 	}
-	return version.Phase() == catalog.Replaced && version.ReplacedAt() > expiredNumber && replica.Worker().IsEligible() && !version.HasReplica(isServing)
+	return isRetainedVersion(version, expiredNumber) && replica.Worker().IsEligible() && !version.HasReplica(isServing)
 }
