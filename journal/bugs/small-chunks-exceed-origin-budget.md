@@ -11,3 +11,5 @@
 **Cost.** Such imports now run at the setting, or somewhat below: 0.8 MB/s in that case.
 
 **Tests.** `TestOriginBudgetHoldsForSmallChunks`.
+
+**Regression**, found by an independent tester (a model) of these fixes. The exemption needed a sum of zero, which one small append in each cycle prevented, so a chunk above a cycle's budget waited without limit. It now applies while no download from the origin is running and the finished ones leave some of the budget. That download keeps its share for their bytes too, so the mean rate holds. Downloads that overlap without any pause can still delay such a chunk, as in v0.4.0. Tests: `TestAppendsStarveNoLargerChunkUnderAnOriginBudget`, `TestOriginBudgetHoldsForChunksThatDoNotDivideIt`.

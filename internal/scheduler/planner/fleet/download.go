@@ -36,6 +36,8 @@ type Download struct {
 	// IsLocal and TransferSize are as in offer.
 	IsLocal      bool
 	TransferSize int64
+	// overlappedOriginBytes is the result of Fleet.getOverlappedOriginBytes at its assignment.
+	overlappedOriginBytes int64
 	// Written is the part of the copy that the worker has reported on its disk.
 	Written int64
 	// A local build was first seen running at buildStartedAt with firstWritten bytes, and BuildSeconds

@@ -55,8 +55,8 @@ type Fleet struct {
 	// queryCapacity sums the declared values; defaultedCount members declare none.
 	queryCapacity  float64
 	defaultedCount int
-	// originRate sums getOriginRate over all workers.
-	originRate int64
+	// originRate sums getOriginRate over all workers, and runningOriginRate does so without the finished downloads.
+	originRate, runningOriginRate int64
 	// shareTimers holds the finished downloads by the end of their shares of origin_budget.
 	shareTimers keyqueue.Timers[*Download]
 	// retainedOriginBudget is the setting from which those times were computed.
@@ -90,7 +90,8 @@ type IndexEntry struct {
 	operator                                       string
 	blockSize                                      uint32
 	Fill, Budget, queryCapacity                    float64
-	Capacity, ActiveBytes, FreeBytes, originRate   int64
+	Capacity, ActiveBytes, FreeBytes               int64
+	originRate, runningOriginRate                  int64
 }
 
 // New tracks the workers of the committed state.
@@ -208,6 +209,9 @@ func (f *Fleet) buildEntry(current *Node) IndexEntry {
 		ActiveBytes:   worker.GetActiveBytes() + current.activatedBytes - current.outgoingBytes,
 		FreeBytes:     max(current.GetFreeBytes(), 0),
 	}
+	if entry.originRate > 0 {
+		entry.runningOriginRate = f.Model.getOriginRate(current, -current.finishedOriginBytes)
+	}
 	entry.Fill = current.GetShare(entry.ActiveBytes)
 	entry.isUsable = entry.isMember && worker.IsEligible() && !current.IsLagging && !current.Health.HasDiskFault()
 	entry.IsDestination = entry.isUsable && current.IsHeard && !f.Overdue[worker]
@@ -247,6 +251,7 @@ func (f *Fleet) reindex(current *Node) {
 
 func (f *Fleet) accumulate(entry *IndexEntry, sign int64) {
 	f.originRate += sign * entry.originRate
+	f.runningOriginRate += sign * entry.runningOriginRate
 	if !entry.isMember {
 		return
 	}

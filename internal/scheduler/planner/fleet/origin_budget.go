@@ -24,7 +24,8 @@ func (f *Fleet) retainOriginShare(entry *Download) {
 	if f.Settings.OriginBudget == 0 || !entry.IsFromOrigin() {
 		return
 	}
-	if endsAt := entry.AssignedAt + max(f.Settings.Cycle, ConvertSeconds(float64(entry.TransferSize)/f.Settings.OriginBudget)); endsAt > f.Now {
+	duration := ConvertSeconds(float64(entry.TransferSize+entry.overlappedOriginBytes) / f.Settings.OriginBudget)
+	if endsAt := entry.AssignedAt + max(f.Settings.Cycle, duration); endsAt > f.Now {
 		entry.Destination.finishedOriginBytes += entry.TransferSize
 		f.shareTimers.Push(endsAt, entry)
 	}
@@ -41,11 +42,22 @@ func (f *Fleet) expireOriginShares() {
 	}
 }
 
-// IsWithinOriginBudget always admits one download, so that a low setting cannot stop the fleet.
+// IsWithinOriginBudget admits one download of any size while none is running and the finished ones leave some
+// of the budget, so that neither a low setting nor a stream of small downloads can stop it.
 func (f *Fleet) IsWithinOriginBudget(candidate *Node, size int64) bool {
-	if f.Settings.OriginBudget == 0 || f.originRate == 0 {
-		return true
+	return f.Settings.OriginBudget == 0 || f.runningOriginRate == 0 && float64(f.originRate) < f.Settings.OriginBudget || f.fitsOriginBudget(candidate, size)
+}
+
+// getOverlappedOriginBytes returns the bytes of the finished downloads beside which the offer exceeds
+// origin_budget. Its share lasts for those too, which keeps the mean rate within the setting.
+func (f *Fleet) getOverlappedOriginBytes(accepted *Offer) int64 {
+	if f.Settings.OriginBudget == 0 || f.runningOriginRate > 0 || f.fitsOriginBudget(accepted.Node, accepted.TransferSize) {
+		return 0
 	}
+	return int64(float64(f.originRate) * f.Model.CycleSeconds)
+}
+
+func (f *Fleet) fitsOriginBudget(candidate *Node, size int64) bool {
 	addedRate := f.Model.getOriginRate(candidate, size) - candidate.Entry.originRate
 	if candidate.finishedOriginBytes > 0 && float64(f.originRate) > f.Settings.OriginBudget {
 		return false

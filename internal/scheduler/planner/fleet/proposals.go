@@ -9,7 +9,8 @@ import (
 
 // AssignDownload counts the space and the budget of an accepted offer. The source is nil unless a peer uploads.
 func (f *Fleet) AssignDownload(version placement.Version, reason pb.Reason, accepted *Offer, source *Node) {
-	f.addDownload(version, reason, accepted, source)
+	overlappedBytes := f.getOverlappedOriginBytes(accepted)
+	f.addDownload(version, reason, accepted, source).overlappedOriginBytes = overlappedBytes
 	if source != nil {
 		f.reindex(source)
 	}
