@@ -13,3 +13,5 @@ Requiring the floor for the repeated join would fail reads whenever one holder o
 Until that join, gateways [read the lost parts from those copies](recovered-catalog-names-deleted-parts.md).
 
 **Tests.** `TestOneOperatorsWholeCopyRetiresNoParts`, `TestWholeCopyInTheLastCycleOfARecoveryRetiresNoParts`, `TestWholeCopiesOfTwoOperatorsReplaceDeletedParts`.
+
+**Open.** An independent tester (a model) of these fixes showed that a gateway of v0.4.0 fails every read of such a chunk until the floor is rebuilt, where that release repeated the join. It reads only listed replicas, and listing the one copy would let a false claim retire the parts again, which loses data. `TestSnapshotListsTheOnlyWholeCopyAfterALostJoin` is expected to fail.
