@@ -51,6 +51,8 @@ type attempt struct {
 	detail string
 }
 
+func (a *attempt) isEngineRequest() bool { return a.request.Method == http.MethodPost }
+
 func (a *attempt) getTarget() workerclient.Target { return a.getTargetOfSize(a.isShort) }
 
 func (a *attempt) getTargetOfSize(isShort bool) workerclient.Target {
@@ -117,7 +119,7 @@ func (a *attempt) checkResponse() bool {
 	case response.StatusCode != http.StatusOK:
 		a.outcome, a.cause = a.classifyStatus()
 		a.detail = "status " + strconv.Itoa(response.StatusCode)
-	case response.ContentLength < 0 && (a.request.Method != http.MethodPost || !response.IsChunked):
+	case response.ContentLength < 0 && (!a.isEngineRequest() || !response.IsChunked):
 		// The end of such a body could not be told from a broken connection.
 		a.detail = "the answer has no Content-Length"
 	default:
@@ -143,7 +145,7 @@ func (a *attempt) releaseConnection() {
 
 // classifyStatus treats a status that cannot apply to the request as a plain refusal.
 func (a *attempt) classifyStatus() (outcome gatewaycore.Outcome, cause error) {
-	status, isEngine := a.response.StatusCode, a.request.Method == http.MethodPost
+	status, isEngine := a.response.StatusCode, a.isEngineRequest()
 	switch {
 	case status == workerapi.StatusOverloaded:
 		return gatewaycore.Overloaded, ErrOverloaded

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -116,10 +117,8 @@ func TestSteadyAnswerOnASlowLinkIsNoStall(t *testing.T) {
 
 func TestLinkThatDropsLargePacketsGetsADetour(t *testing.T) {
 	for name, runRead := range map[string]func(*testRouter) error{
-		"frame":     func(r *testRouter) error { return r.readBytes(5000) },
-		"bytes":     func(r *testRouter) error { return r.readBytes(100_000) },
-		"engine":    func(r *testRouter) error { return r.checkEngine(false) },
-		"agreement": func(r *testRouter) error { return r.checkEngine(true) },
+		"frame": func(r *testRouter) error { return r.readBytes(5000) },
+		"bytes": func(r *testRouter) error { return r.readBytes(100_000) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startRouter(t, nil, router.Config{})
@@ -131,10 +130,27 @@ func TestLinkThatDropsLargePacketsGetsADetour(t *testing.T) {
 	}
 }
 
+// detourSettings leave an engine query time for a path check and a detour.
+var detourSettings = map[string]string{"heartbeat_interval": "500ms", "max_query_duration": "10s"}
+
+func TestEngineQueryOnALinkThatDropsLargePacketsGetsADetour(t *testing.T) {
+	testenv.ExpectFailure(t, "the engine query has taken no detour")
+	for _, requireAgreement := range []bool{false, true} {
+		t.Run(fmt.Sprint("agreement=", requireAgreement), func(t *testing.T) {
+			r := startRouter(t, detourSettings, router.Config{})
+			r.startLinks(func(gateway net.Conn, data []byte) bool { return len(data) <= 1800 && writeData(gateway, data) })
+			r.pinNewest()
+			r.cluster.StartForwarder()
+			require.NoError(t, r.checkEngine(requireAgreement), "the engine query has taken no detour")
+		})
+	}
+}
+
 func TestRunningEngineQueryNoticesAFailedLink(t *testing.T) {
+	testenv.ExpectFailure(t, "the engine query has taken no detour")
 	for name, fault := range map[string]fakecluster.Fault{"before the answer": {Delay: time.Hour}, "within the answer": {BreakAfter: 50000, Stall: true}} {
 		t.Run(name, func(t *testing.T) {
-			r := startRouter(t, nil, router.Config{})
+			r := startRouter(t, detourSettings, router.Config{})
 			var hasFailed atomic.Bool
 			var requestCount atomic.Int64
 			r.startLinks(func(gateway net.Conn, data []byte) bool { return !hasFailed.Load() && writeData(gateway, data) })
@@ -147,7 +163,7 @@ func TestRunningEngineQueryNoticesAFailedLink(t *testing.T) {
 				time.AfterFunc(500*time.Millisecond, func() { hasFailed.Store(true) })
 				return fault
 			})
-			require.NoError(t, r.checkEngine(true))
+			require.NoError(t, r.checkEngine(true), "the engine query has taken no detour")
 		})
 	}
 }

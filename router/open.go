@@ -74,8 +74,8 @@ type EngineRequest struct {
 // OpenEngine opens the answer of a worker's engine for the keys [from, to) of a chunk.
 // That answer cannot be proven, so the Reader returns only bytes that the engines of two operators have
 // sent, and otherwise fails with ErrNoAgreement. The request may run on several replicas, so it must have
-// no side effects. With SkipAgreement, an answer that breaks or is slow continues on a replica whose answer starts with
-// the same bytes. If there is none, Read fails with ErrEngineFailed. For a chunk that is in parts, it first waits for the whole copies that it needs.
+// no side effects. With SkipAgreement, the read fails over only before its first byte: if the
+// answer breaks later, Read fails with ErrEngineFailed. For a chunk that is in parts, it first waits for the whole copies that it needs.
 func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
 	if err := q.checkKeyRange(chunk, from, to); err != nil {
 		return nil, err
@@ -92,12 +92,10 @@ func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, re
 		if len(chunk.Replicas) == 0 {
 			askedCount = countOperators(q.rankReplicas(chunk))
 		}
-		streamCtx, cancel := context.WithCancel(ctx)
-		stream, err := q.openStream(streamCtx, chunk, target)
+		stream, err := q.openStream(ctx, chunk, target)
 		if err == nil {
-			return &Reader{stream: newEngineStream(stream, cancel), size: -1, contentType: stream.transfer.attempt.response.ContentType}, nil
+			return &Reader{stream: stream, size: -1, contentType: stream.transfer.attempt.response.ContentType}, nil
 		}
-		cancel()
 		if err := q.awaitFurtherOperator(ctx, chunk, askedCount, err); err != nil {
 			return nil, err
 		}

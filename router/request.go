@@ -30,8 +30,6 @@ type readTarget struct {
 	// These belong to kindEngine. An operator other than "" limits the replicas.
 	engine   *EngineRequest
 	operator string
-	// excludedWorkers holds the names of replicas that must not be asked.
-	excludedWorkers map[string]bool
 }
 
 // getResumeOffset exceeds s.offset only during findReplacement.

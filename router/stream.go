@@ -50,7 +50,7 @@ func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget)
 	request := q.newReadRequest(s.chunk)
 	request.IsAnswerStarted = &q.isAnswerStarted
 	if s.target.kind == kindEngine {
-		request.Engine, request.Operator, request.ExcludedWorkers = true, s.target.operator, s.target.excludedWorkers
+		request.Engine, request.Operator = true, s.target.operator
 		request.HasRefused = func(worker *Worker) bool { return !errors.Is(s.failures[worker.Name].cause, ErrEngineFailed) }
 	}
 	if q.router.pool.IsDialBudgetLow() {

@@ -193,9 +193,14 @@ func (b *responseBody) awaitBytes(buffer []byte) (byteCount int, err error) {
 	timeout, socketCount := s.read.StallTimeout(), connection.GetReceivedCount()
 	connection.AbortOnCancel(s.ctx)
 	if s.target.kind == kindEngine {
-		// An engine may compute for any time between two writes. Its engineStream or agreementStream asks others meanwhile.
-		connection.SetDeadline(s.query.Deadline())
-		err = router.runWatched(b.attempt, connection.Abort, func() (err error) {
+		// An engine's first byte comes with the header. It may then compute for any time between two writes.
+		deadline := s.query.deadline
+		if b.receivedSize == 0 {
+			// A read of an HTTP chunk waits until buffer is full, which a slow link may not achieve within timeout.
+			deadline, buffer = min(deadline, startedAt+timeout), buffer[:1]
+		}
+		connection.SetDeadline(router.startedAt.Add(deadline))
+		err = router.runWatched(b.attempt, nil, func() (err error) {
 			byteCount, err = connection.Read(buffer)
 			return err
 		})

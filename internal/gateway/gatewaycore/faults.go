@@ -81,7 +81,7 @@ func (r *Read) Complete(now time.Duration) {
 
 // isCongested reports whether this gateway's reads are slow at most workers.
 func (s *Selector) isCongested() bool {
-	return s.throughput.getMean() < MinExpectedThroughput/slowdownFactor || time.Duration(s.latencies.baseline.Load()) > s.getHeartbeatInterval()/minBypassDivisor
+	return s.throughput.getMean() < minExpectedThroughput/slowdownFactor || time.Duration(s.latencies.baseline.Load()) > s.getHeartbeatInterval()/minBypassDivisor
 }
 
 // isStillListed reports whether the worker is known to be listed for the version now.

@@ -91,8 +91,6 @@ type ReadRequest struct {
 	IsAnswerStarted *atomic.Bool
 	// Operator, if not empty, limits the read to the workers of that operator.
 	Operator string
-	// ExcludedWorkers holds the names of replicas that the read must not ask.
-	ExcludedWorkers map[string]bool
 	// HasRefused, if not nil, selects the replicas whose outcome Missing was not a failure of their engine.
 	HasRefused func(*snapshot.Worker) bool
 	// IsConnected, if not nil, makes the read prefer the replicas that need no handshake.

@@ -16,9 +16,9 @@ const (
 	// longSlowdownFactor applies to a transfer that needs more than an attempt timeout or a
 	// quarter of the query's remaining time, and lateSlowdownFactor to one that would miss the deadline.
 	longSlowdownFactor, lateSlowdownFactor = 2, 1.25
-	// MinExpectedThroughput is the least that an unmeasured replica is expected to send, in
+	// minExpectedThroughput is the least that an unmeasured replica is expected to send, in
 	// bytes per second, so that slow workers cannot make themselves the standard.
-	MinExpectedThroughput = 1 << 20
+	minExpectedThroughput = 1 << 20
 	// sampleSize is the number of bytes after which a transfer's throughput is
 	// sampled, unless half a heartbeat interval of waiting comes first.
 	sampleSize = 4 << 20
@@ -31,17 +31,17 @@ const (
 // throughputAverage is a moving geometric mean, which one outlier cannot drag
 // far. Concurrent updates may lose a sample.
 type throughputAverage struct {
-	// logRatioBits is the logarithm of the mean over MinExpectedThroughput.
+	// logRatioBits is the logarithm of the mean over minExpectedThroughput.
 	logRatioBits atomic.Uint64
 }
 
 func (a *throughputAverage) getMean() float64 {
-	return MinExpectedThroughput * math.Exp(math.Float64frombits(a.logRatioBits.Load()))
+	return minExpectedThroughput * math.Exp(math.Float64frombits(a.logRatioBits.Load()))
 }
 
 func (a *throughputAverage) addSample(throughput float64) {
 	mean := math.Float64frombits(a.logRatioBits.Load())
-	a.logRatioBits.Store(math.Float64bits(mean + (math.Log(throughput/MinExpectedThroughput)-mean)/throughputSamples))
+	a.logRatioBits.Store(math.Float64bits(mean + (math.Log(throughput/minExpectedThroughput)-mean)/throughputSamples))
 }
 
 // CountBufferedBytes records bytes of the winner's answer for which the driver did not wait.
@@ -95,7 +95,7 @@ func (r *Read) chooseRequiredSpeedup(remainingSeconds float64, now time.Duration
 func (r *Read) findFasterCandidate(now time.Duration) (best *candidate) {
 	r.refreshCandidates()
 	required := r.requiredSpeedup * r.candidates[r.winner].throughput
-	typical := max(r.selector.throughput.getMean(), MinExpectedThroughput)
+	typical := max(r.selector.throughput.getMean(), minExpectedThroughput)
 	if r.requiredSpeedup < slowdownFactor {
 		// Beside so long a transfer, a measurement of every replica costs little.
 		typical = math.MaxFloat64
