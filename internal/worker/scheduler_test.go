@@ -50,6 +50,8 @@ type scriptedScheduler struct {
 	quarantinedName string
 	// isRegistrationBlocked withholds assignments, but not heartbeats.
 	isRegistrationBlocked bool
+	// route is that of every worker.
+	route *pb.WorkerRoute
 }
 
 type workerRecord struct {
@@ -158,7 +160,7 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 	full := &pb.Assignment{
 		Number: s.number, Session: record.session, Incarnation: record.incarnation, Full: true,
 		Entries: slices.Collect(maps.Values(record.entries)), Settings: s.settings.ToProto(), RevokedNodes: s.revoked,
-		Status: &pb.WorkerStatus{Reconciled: record.isReconciled, Reachable: s.probeError == "", ProbeError: s.probeError, Draining: report.Leaving},
+		Status: &pb.WorkerStatus{Reconciled: record.isReconciled, Reachable: s.probeError == "", ProbeError: s.probeError, Draining: report.Leaving, Route: s.route},
 	}
 	for _, entry := range full.Entries {
 		full.Checksum += nodeprotocol.HashEntry(entry.Version, entry.State, entry.Replaced)
