@@ -184,8 +184,13 @@ func (c *Checker) checkListing(listing timedListing) {
 	hasReplicas := c.findPublication(number).number == number
 	expected := c.findChunks(listing.Dataset, listing.From, listing.To, number)
 	isEqual := slices.EqualFunc(expected, listing.Chunks, func(version *versionState, chunk Chunk) bool {
-		// A listing names the holders of the first part.
-		holders := append(version.getPartsIn(number), version)[0].getReplicasIn(number)
+		// A listing names the holders of all parts.
+		var holders []string
+		for _, held := range append(version.getPartsIn(number), version) {
+			holders = append(holders, held.getReplicasIn(number)...)
+		}
+		slices.Sort(holders)
+		holders = slices.Compact(holders)
 		return version.Version == chunk.Version && version.Start == chunk.Start && version.End == chunk.End && version.Size == chunk.Size &&
 			(!hasReplicas || slices.Equal(holders, slices.Sorted(slices.Values(chunk.Replicas))))
 	})

@@ -18,7 +18,7 @@ func newPart(index int64, replacedAt uint64, replicas ...string) Chunk {
 func newSplitHistory() testHistory {
 	h := newValidHistory()
 	h["snap2"].Snapshot.Chunks = []Chunk{newPart(1, 0, "p2", "p3"), newPart(0, 0, "p1", "p2"), newChunk(1, 0, 1, 2, "w1", "w2"), newChunk(3, 0, 2, 0)}
-	h["listing"].Listing.Chunks[0].Replicas = []string{"p1", "p2"}
+	h["listing"].Listing.Chunks[0].Replicas = []string{"p1", "p2", "p3"}
 	h["join"] = &Event{Time: 35 * second, Snapshot: &Snapshot{Number: 3, After: 34 * second, Chunks: []Chunk{newChunk(3, 0, 2, 0, "w1", "w2"), newPart(0, 3), newPart(1, 3)}}}
 	for name, versions := range map[string][]uint64{"p1": {4}, "p2": {4, 5}, "p3": {5}} {
 		h[name] = &Event{Worker: &Worker{Name: name, Operator: name, Capacity: 300, DownloadBudget: 100}}
