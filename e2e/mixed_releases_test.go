@@ -33,7 +33,12 @@ func TestRollingUpgradeFromCommandVersion4(t *testing.T) {
 			schedulers := c.dev.listNodes("scheduler")
 			c.release.runCommand("leader transfer %s", schedulers[0].Name)
 			c.dev.Nodes = slices.Concat(schedulers[first:], schedulers[:first], slices.DeleteFunc(c.dev.Nodes, func(other node) bool { return other.Role == "scheduler" }))
-			c.replaceNodesUnderQueries(c.dev, documentedUpgradeOrder, func(node) {
+			roles := documentedUpgradeOrder
+			if first == 1 {
+				// Gateways of v0.4.0 also run under upgraded schedulers.
+				roles = []string{"origin", "scheduler", "worker", "gateway"}
+			}
+			c.replaceNodesUnderQueries(c.dev, roles, func(node) {
 				c.publishCorrection(c.release)
 				c.publishCorrection(c.workspace)
 			})

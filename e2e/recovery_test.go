@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -16,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 )
 
 // getSchedulers returns pointers, so that startNode updates the process IDs of d.
@@ -282,11 +285,28 @@ func (w workspace) startRewindableCluster() (dev *devCluster, rewindMachines fun
 	return dev, func() { restartMachines(rollBackDisk) }
 }
 
+// removeArchiveProof keeps a worker's sequence. The proof comes with a later heartbeat, which may precede the kill, and makes a witness.
+func removeArchiveProof(directory string) error {
+	path := filepath.Join(directory, "worker.json")
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil // It is a gateway.
+	}
+	var state map[string]json.RawMessage
+	if err := errors.Join(err, json.Unmarshal(encoded, &state)); err != nil {
+		return err
+	}
+	delete(state, "archive_proof")
+	delete(state, "crc32c")
+	encoded, err = chunkstore.EncodeJSON(state)
+	return errors.Join(err, os.WriteFile(path, encoded, 0o600))
+}
+
 func TestRewindWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
 	t.Parallel()
 	for name, changeDisk := range map[string]func(directory string) error{
 		"workers lose their state file":          func(directory string) error { return os.RemoveAll(filepath.Join(directory, "worker.json")) },
-		"workers stop directly after the change": keepDisk,
+		"workers stop directly after the change": removeArchiveProof,
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)
