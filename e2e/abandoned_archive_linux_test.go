@@ -7,12 +7,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestRebootAtAnAbandonedArchiveLosesNoChange(t *testing.T) {
-	testenv.ExpectFailure(t, "the abandoned archive has replaced the newer disks")
 	w := newWorkspace(t)
 	marks, currentStore, abandonedStore := w.getPath("marks"), w.getPath("current"), w.getPath("abandoned")
 	w.environment = []string{"RUNTIME_DIRECTORY=" + marks}
@@ -55,8 +52,9 @@ func TestRebootAtAnAbandonedArchiveLosesNoChange(t *testing.T) {
 	w.rebootSchedulers(schedulers, keepDisk)
 	var isRefused bool
 	waitUntil(t, "the schedulers serve, or refuse the archive", func() bool {
-		status, body := fetchMonitoring(*schedulers[0], "/readyz")
-		isRefused = strings.Contains(body, "choose another --archive")
+		stdout, stderr, _ := w.tryCommand("status")
+		isRefused = strings.Contains(stdout+stderr, "choose another --archive")
+		status, _ := fetchMonitoring(*schedulers[0], "/readyz")
 		return isRefused || status == http.StatusOK
 	})
 	if isRefused {

@@ -6,6 +6,8 @@
 
 **Cause.** `loadDiskState` takes `ErrDiverged` as proof that the disk is old, even if the disk names another archive.
 
-**Not fixed.** The recovery must first compare the disk with the archive that it names, and refuse another one to which that does not point.
+**Fix.** If the disk is current with the archive that it names, a recovery from another one needs `recover`.
 
-**Tests.** `TestRebootAtAnAbandonedArchiveLosesNoChange` is an expected failure.
+**Remains.** If the named archive cannot be read, the two cases look alike, and the configured archive wins.
+
+**Test.** `TestRebootAtAnAbandonedArchiveLosesNoChange`.

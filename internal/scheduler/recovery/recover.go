@@ -131,16 +131,33 @@ func (m *Manager) loadDiskState(ctx context.Context, recovery *consensus.Recover
 	} else if err != nil {
 		return nil, err, nil
 	}
-	err = found.CheckState(ctx, head, archive.State{
+	position := archive.State{
 		ClusterID: state.ClusterID(), Epoch: state.Catalog().Epoch(), ArchivedSequence: state.ArchivedSequence(), Records: archiver.Records(state.UnarchivedRecords()),
-	})
-	switch {
+	}
+	err = found.CheckState(ctx, head, position)
+	switch ownURL := state.Catalog().ArchiveURL(); {
+	case errors.Is(err, archive.ErrDiverged) && !recovery.IsAuthorized && m.isCurrentWithOtherArchive(ctx, ownURL, found, position):
+		return nil, nil, fmt.Errorf("the data directory of %s is current with the archive %s, and %s has another history: choose another --archive, or discard the directory with 'chunksched recover'",
+			m.process.Name, ownURL, found.URL())
 	case errors.Is(err, archive.ErrFenced), errors.Is(err, archive.ErrDiverged):
 		return nil, err, nil
 	case errors.Is(err, archive.ErrDamaged):
 		return nil, nil, fmt.Errorf("%w: put the archive back, or vouch; to accept the loss, empty the data directory of %s", err, m.process.Name)
 	}
 	return state, nil, err
+}
+
+// isCurrentWithOtherArchive reports whether ownURL leads to an archive other than found that has nothing which position lacks.
+func (m *Manager) isCurrentWithOtherArchive(ctx context.Context, ownURL string, found *archive.Archive, position archive.State) bool {
+	if ownURL == "" || ownURL == found.URL() {
+		return false
+	}
+	own, err := m.archiveLocator.OpenURL(ownURL)
+	if err != nil {
+		return false
+	}
+	head, err := own.ReadHead(ctx)
+	return err == nil && own.CheckState(ctx, head, position) == nil
 }
 
 func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog, *archive.Head, error) {
