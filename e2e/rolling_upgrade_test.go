@@ -70,7 +70,7 @@ func (c *releasedCluster) requireChainIsPublishedAtomically() {
 }
 
 func (w workspace) isConverted() bool {
-	return runJSONCommand[map[string]any](w, "status")["command_version"] == 4.0
+	return w.getCommandVersion() >= 4
 }
 
 // upgradeNode kills the node if it still runs, and starts this tree's binary in its place.

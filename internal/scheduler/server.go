@@ -19,6 +19,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/apiserver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archiver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/conversion"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
@@ -117,6 +118,7 @@ func (s *server) connectParts(archiveLocator *archive.Locator, dataDirectory str
 		OnLostCommits: func() { s.recovery.HandleArchiveConflict(errors.New("nodes have seen commits that the log lacks")) },
 		Session:       process.NewRandomID(), ClusterID: rand.Text(), InitialSettings: p.GetSettings(), ReadWallClock: p.ReadMedianClock,
 		ProofKey: proofKey, FormerClusterID: formerClusterID,
+		GetCommonCommandVersion: func() uint32 { return p.Node.GetCommonCommandVersion() },
 	}, schedulercore.NewMachine(placement.New()), output)
 	s.handshakes = handshake.NewLimiter(p, handshake.Config{
 		CanServeWorkers: s.canServeWorkers, WaitForCore: s.driver.WaitForWorkerEvents, OnRefusedWorker: s.driver.ObserveRefusedWorker,
@@ -145,12 +147,13 @@ func (s *server) openConsensus(config Config, listenAddress string) error {
 	peerAddresses := maps.Clone(config.Peers)
 	delete(peerAddresses, s.process.Name)
 	nodeConfig := consensus.Config{
-		Name:             s.process.Name,
-		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, config.Peers[s.process.Name], listenAddress),
-		Peers:            peerAddresses,
-		Directory:        config.DataDirectory,
-		MarkDirectory:    consensus.GetDefaultMarkDirectory(),
-		CommandVersion:   placement.CommandVersion,
+		Name:              s.process.Name,
+		AdvertiseAddress:  cmp.Or(config.AdvertiseAddress, config.Peers[s.process.Name], listenAddress),
+		Peers:             peerAddresses,
+		Directory:         config.DataDirectory,
+		MarkDirectory:     consensus.GetDefaultMarkDirectory(),
+		CommandVersion:    catalog.BaseCommandVersion,
+		MaxCommandVersion: catalog.MaxCommandVersion,
 		Dial: func(ctx context.Context, name, address string) (net.Conn, error) {
 			return (&tls.Dialer{Config: s.process.Credentials.ClientTLS(pki.RoleScheduler, name)}).DialContext(ctx, "tcp", address)
 		},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/lab/sim/baseline"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -37,7 +38,7 @@ type preloadBatch struct {
 func (s *simulation) preloadCluster() error {
 	adviseHugePages(estimateHeapBytes(s.catalog.CountChunks()))
 	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: placement.New(), versions: make([][]uint32, len(s.workers))}
-	initialize := &pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
+	initialize := &pb.Command{CommandVersion: catalog.MaxCommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
 	for _, command := range []*pb.Command{initialize, s.buildDatasetCommand(p.state)} {
 		if err := p.state.Apply(0, command).Err; err != nil {
 			return err

@@ -42,6 +42,9 @@ func (c *Catalog) applyInitialize(effect *pb.Initialize) error {
 	if err != nil {
 		return Errorf(Invalid, "%v", err)
 	}
+	if err := c.raiseCommandVersion(effect.GetCommandVersion()); err != nil {
+		return err
+	}
 	c.clusterID, c.wasCreatedWithParts = effect.GetClusterId(), true
 	c.setSettings(initial)
 	return nil

@@ -204,6 +204,8 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		return c.applyBeginEpoch(effect.BeginEpoch)
 	case *pb.CatalogEffect_EndRecovery:
 		c.recoveredSequence = 0
+	case *pb.CatalogEffect_RaiseCommandVersion:
+		return c.raiseCommandVersion(effect.RaiseCommandVersion)
 	default:
 		return Errorf(Invalid, "unknown effect type %T", effect)
 	}

@@ -21,7 +21,10 @@ import (
 
 // Catalog is not safe for concurrent use.
 type Catalog struct {
-	clusterID string
+	clusterID      string
+	commandVersion uint32
+	// digest is described in digest.go.
+	digest uint64
 	// These are described in pb.CatalogHeader.
 	sequence, lastNumber, epochStart     uint64
 	lastVersion, lastChange, lastDataset uint64
@@ -100,7 +103,7 @@ var defaultLimits = limits{
 
 // New returns the catalog of a cluster that is not yet initialized.
 func New() *Catalog {
-	return &Catalog{settings: settings.Default(), queueLengths: queueLengths{}, history: newChangeHistory(), calls: newCallReceipts(), ledger: usage.NewLedger(), limits: defaultLimits, observer: NopObserver{}}
+	return &Catalog{commandVersion: BaseCommandVersion, settings: settings.Default(), queueLengths: queueLengths{}, history: newChangeHistory(), calls: newCallReceipts(), ledger: usage.NewLedger(), limits: defaultLimits, observer: NopObserver{}}
 }
 
 // ClusterID is empty until the cluster is initialized.

@@ -41,6 +41,8 @@ type changeRow struct {
 	mergedIDs, sharedChanges     []uint64
 
 	summary []keyRange
+	// digest is its term of the catalog's.
+	digest uint64
 }
 
 // IsPending reports whether the change has not ended. A decided change is pending.
@@ -114,6 +116,7 @@ func (c Change) summarizeVersions() {
 func (c *Catalog) linkChange(change Change) {
 	change.summarizeVersions()
 	c.pendingChanges.Set(change.id, change)
+	c.updateChangeDigest(change)
 	c.queueLengths.addChanges(change, +1)
 	dataset := change.dataset
 	dataset.pendingCount++
@@ -151,6 +154,7 @@ func (c *Catalog) endChange(change Change, outcome *pb.Change) {
 	c.observer.OnChangeUpdated(change)
 	c.preserveChange(change)
 	change.adds, change.removes = nil, nil
+	c.updateChangeDigest(change)
 }
 
 func (c *Catalog) requireUndecidedChange(id uint64) (Change, error) {
@@ -181,6 +185,7 @@ func (c *Catalog) applyDecideChange(id uint64) error {
 	}
 	c.preserveChange(change)
 	change.decidedSequence = c.sequence + 1
+	c.updateChangeDigest(change)
 	c.observer.OnChangeUpdated(change)
 	return nil
 }
@@ -231,8 +236,9 @@ func (c *Catalog) publishChange(change Change) {
 	}
 	c.stampKeys(change)
 	if change.deletesDataset {
-		dataset.isDeleted = true
+		dataset.isDeleted, dataset.deletedRangeDigest = true, 0
 		dataset.deletedRanges.Clear()
+		c.updateDatasetDigest(dataset)
 		c.reportDataset(dataset)
 	}
 	c.endChange(change, &pb.Change{State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: number})

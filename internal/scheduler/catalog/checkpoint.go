@@ -25,12 +25,13 @@ type checkpointRecord = pb.CatalogCheckpointRecord
 
 // Checkpoint is a copy-on-write view of a catalog.
 type Checkpoint struct {
-	catalog       *Catalog
-	header        *pb.CatalogHeader
-	datasets      []*pb.CatalogDataset
-	deletedRanges []*btree.Map[int64, stampedRange]
-	versions      preservedTable[Version, versionRow]
-	changes       preservedTable[Change, changeRow]
+	catalog        *Catalog
+	header         *pb.CatalogHeader
+	commandVersion uint32
+	datasets       []*pb.CatalogDataset
+	deletedRanges  []*btree.Map[int64, stampedRange]
+	versions       preservedTable[Version, versionRow]
+	changes        preservedTable[Change, changeRow]
 
 	historyQueues       [2]*btree.Map[uint64, historyEntry]
 	idempotencyReceipts *btree.BTreeG[idempotencyReceipt]
@@ -92,7 +93,7 @@ func (c *Catalog) preserveChange(change Change) {
 // BeginCheckpoint needs the same lock as Apply. Its time does not depend on the number of chunks.
 func (c *Catalog) BeginCheckpoint() *Checkpoint {
 	checkpoint := &Checkpoint{
-		catalog: c,
+		catalog: c, commandVersion: c.commandVersion,
 		header: &pb.CatalogHeader{
 			ClusterId: c.clusterID, Sequence: c.sequence, LastNumber: c.lastNumber, LastVersion: c.lastVersion, LastChange: c.lastChange, LastDataset: c.lastDataset,
 			Settings: c.settings.ToProto(), HeldRetentionNanoseconds: int64(c.heldRetention), HeldSince: c.heldSince,
@@ -126,6 +127,9 @@ func (c *Checkpoint) Release() {
 // Sequence is that of the last record that the checkpoint includes.
 func (c *Checkpoint) Sequence() uint64 { return c.header.GetSequence() }
 
+// CommandVersion is that of the catalog.
+func (c *Checkpoint) CommandVersion() uint32 { return c.commandVersion }
+
 // Records may run concurrently with Apply, whose lock it takes briefly. A record is valid until the next is yielded.
 func (c *Checkpoint) Records(lock sync.Locker) iter.Seq[*pb.CatalogCheckpointRecord] {
 	return func(yield func(*checkpointRecord) bool) {
@@ -135,6 +139,9 @@ func (c *Checkpoint) Records(lock sync.Locker) iter.Seq[*pb.CatalogCheckpointRec
 			return isOpen
 		}
 		emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_Header{Header: c.header}})
+		if c.commandVersion > BaseCommandVersion {
+			emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_CommandVersion{CommandVersion: c.commandVersion}})
+		}
 		c.emitDatasets(emit)
 		c.emitVersions(lock, emit)
 		for rows := range c.changes.iterateBatches(lock) {

@@ -46,6 +46,8 @@ type datasetRow struct {
 	// predecessor is the previous dataset of this name, or zero.
 	predecessor  Dataset
 	pendingCount int
+	// digest is its term of the catalog's. deletedRangeDigest sums those of deletedRanges.
+	digest, deletedRangeDigest uint64
 
 	// These are by start key.
 	visible       sortedlist.List[Version]
@@ -217,6 +219,7 @@ func (c *Catalog) addDataset(record *pb.CatalogDataset) Dataset {
 		allowsParts: definition.Parts, frozenHashGeneration: record.FrozenHashGeneration, writtenEnd: *cmp.Or(record.WrittenEnd, &allKeys.start),
 	}}
 	c.datasets.Set(dataset.id, dataset)
+	c.updateDatasetDigest(dataset)
 	dataset.predecessor, _ = c.datasetsByName.Set(dataset.name, dataset)
 	return dataset
 }

@@ -89,6 +89,7 @@ func (c *Catalog) applyCreateDataset(definition *pb.Dataset, call *pb.Call) erro
 	if existing, found := c.datasetsByName.Get(definition.GetName()); found {
 		switch {
 		case existing.deletedBy == 0:
+			defer c.updateDatasetDigest(existing)
 			return existing.repeatDefinition(definition)
 		case !existing.isDeleted:
 			return Errorf(Unavailable, "the deletion of dataset %q by change %d is not yet visible", existing.name, existing.deletedBy)
@@ -128,6 +129,7 @@ func (c *Catalog) applyUpdateDataset(update *pb.Dataset) error {
 	dataset.hasExplicitFormat = dataset.hasExplicitFormat || update.GetFormat() != formatUnknown
 	c.setDatasetFormat(dataset, update.GetFormat())
 	dataset.allowsParts = cmp.Or(update.Parts, dataset.allowsParts)
+	c.updateDatasetDigest(dataset)
 	if replicas := int(update.GetReplicas()); replicas != 0 && replicas != dataset.replicas {
 		dataset.replicas = replicas
 		c.reportDataset(dataset)

@@ -6,9 +6,9 @@ import (
 
 // This file builds the effects that need no resolution. pb.CatalogEffect describes them.
 
-// NewInitializeEffect begins a cluster. A repetition has no effect.
+// NewInitializeEffect begins a cluster at MaxCommandVersion. A repetition has no effect.
 func NewInitializeEffect(clusterID string, initial *pb.Settings) *pb.CatalogEffect {
-	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: initial}}}
+	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: initial, CommandVersion: MaxCommandVersion}}}
 }
 
 // NewDecideEffect decides a change whose additions have their floors.

@@ -14,9 +14,11 @@ import (
 func (c *Catalog) CheckInvariants() error {
 	var group errgroup.Group
 	var unindexedCount atomic.Int64
+	var digest atomic.Uint64
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, dataset := range c.datasets.Scan {
 		unindexedCount.Add(-int64(dataset.visible.Len()))
+		digest.Add(dataset.computeDigest())
 		group.Go(func() error {
 			if err := c.checkDataset(dataset); err != nil {
 				return fmt.Errorf("dataset %d (%q): %w", dataset.id, dataset.name, err)
@@ -28,8 +30,9 @@ func (c *Catalog) CheckInvariants() error {
 	shardCount := min(runtime.GOMAXPROCS(0), c.versions.Len()/minVersionsPerShard+1)
 	for shard := range shardCount {
 		group.Go(func() error {
-			visibleCount, err := c.checkVersionShard(c.versions.IterateShard(shard, shardCount))
+			visibleCount, shardDigest, err := c.checkVersionShard(c.versions.IterateShard(shard, shardCount))
 			unindexedCount.Add(visibleCount)
+			digest.Add(shardDigest)
 			return err
 		})
 	}
@@ -46,23 +49,28 @@ func (c *Catalog) CheckInvariants() error {
 		if err := change.checkVersions(); err != nil {
 			return fmt.Errorf("change %d: %w", change.id, err)
 		}
+		digest.Add(change.computeDigest())
+	}
+	if expected := digest.Load(); c.digest != expected {
+		return fmt.Errorf("the digest is %x, and its contents give %x", c.digest, expected)
 	}
 	return nil
 }
 
-func (c *Catalog) checkVersionShard(versions iter.Seq[Version]) (visibleCount int64, err error) {
+func (c *Catalog) checkVersionShard(versions iter.Seq[Version]) (visibleCount int64, digest uint64, err error) {
 	for version := range versions {
 		if version.id == 0 || version.id > c.lastVersion || version.phase == Expired || (version.phase == Pending) != (!version.change.IsZero()) {
-			return 0, fmt.Errorf("the %s version %d is above last_version %d, or its phase contradicts the pending changes", version.phase, version.id, c.lastVersion)
+			return 0, 0, fmt.Errorf("the %s version %d is above last_version %d, or its phase contradicts the pending changes", version.phase, version.id, c.lastVersion)
 		}
 		if err := c.checkParts(version); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		if version.phase == Visible && !version.IsPart() {
 			visibleCount++
 		}
+		digest += version.computeDigest()
 	}
-	return visibleCount, nil
+	return visibleCount, digest, nil
 }
 
 func (c *Catalog) checkDataset(dataset Dataset) error {
@@ -92,6 +100,10 @@ func (c *Catalog) checkDataset(dataset Dataset) error {
 		if err := checkRange(deleted.keyRange, deleted.stamp); err != nil {
 			return err
 		}
+		expected.deletedRangeDigest += deleted.computeDigest()
+	}
+	if expected.deletedRangeDigest != dataset.deletedRangeDigest {
+		return errors.New("its digest differs from that of its deleted ranges")
 	}
 	return nil
 }

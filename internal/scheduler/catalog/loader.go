@@ -57,6 +57,8 @@ func (l *Loader) AddRecord(message *pb.CatalogCheckpointRecord) error {
 	switch c, record := l.catalog, message.GetRecord(); record := record.(type) {
 	case *pb.CatalogCheckpointRecord_Header:
 		return c.loadHeader(record.Header)
+	case *pb.CatalogCheckpointRecord_CommandVersion:
+		return c.raiseCommandVersion(record.CommandVersion)
 	case *pb.CatalogCheckpointRecord_Dataset:
 		return c.loadDataset(record.Dataset)
 	case *pb.CatalogCheckpointRecord_Version:
@@ -244,9 +246,11 @@ func (c *Catalog) loadDeletedRange(record *pb.DeletedRange) error {
 		return err
 	}
 	deleted := stampedRange{keyRange{record.GetStart(), record.GetEnd()}, stamp{record.GetStamp(), record.GetStampChange()}}
-	if _, isRepeated := dataset.deletedRanges.Set(deleted.start, deleted); isRepeated {
+	if _, isRepeated := dataset.deletedRanges.Get(deleted.start); isRepeated {
 		return fmt.Errorf("two deleted ranges of dataset %q start at %d", dataset.name, deleted.start)
 	}
+	dataset.setDeletedRange(deleted)
+	c.updateDatasetDigest(dataset)
 	return nil
 }
 

@@ -17,6 +17,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+// firstFieldOfVersion5 is the lowest number of an effect or an operation kind that the release lacks.
+const firstFieldOfVersion5 = 500
+
 func readReleasedLogs(t *testing.T) (logs []*releasedLog) {
 	file, err := os.Open("testdata/14252be6.gob.zst")
 	require.NoError(t, err)
@@ -84,10 +87,10 @@ func TestRecordedLogsApplyEveryEffectAndOperation(t *testing.T) {
 	}
 	for index := range effects.Fields().Len() {
 		name := effects.Fields().Get(index).Name()
-		assert.True(t, appliedEffects[name], name)
+		assert.Equal(t, effects.Fields().Get(index).Number() < firstFieldOfVersion5, appliedEffects[name], name)
 	}
 	for kind, name := range pb.OperationKind_name {
-		assert.True(t, kind == 0 || appliedKinds[pb.OperationKind(kind)], name)
+		assert.True(t, kind == 0 || kind >= firstFieldOfVersion5 || appliedKinds[pb.OperationKind(kind)], name)
 	}
 }
 

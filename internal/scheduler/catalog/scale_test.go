@@ -119,8 +119,8 @@ func TestInconsistentCheckpointIsRefused(t *testing.T) {
 	correction.BasedOn = new(f.number)
 	f.mustSubmit(correction)
 	encoded := encodeCatalog(f.Catalog)
-	// The header, the dataset, the page of two versions and the pending change.
-	for index := range 4 {
+	// The header, the dataset, the page of two versions and the pending change. Without record 1, it is of command version 4.
+	for _, index := range []int{0, 2, 3, 4} {
 		_, err := decodeCatalog(slices.Delete(slices.Clone(encoded), index, index+1), f.limits)
 		assert.Error(t, err, "without record %d", index)
 	}

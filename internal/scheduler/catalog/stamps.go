@@ -66,10 +66,12 @@ func (c *Catalog) stampKeys(change Change) {
 		dataset.clearDeletedRanges(keys)
 		for segment, version := range dataset.iterateSegments(keys) {
 			if version.IsZero() {
-				dataset.deletedRanges.Set(segment.start, stampedRange{segment, value})
+				dataset.setDeletedRange(stampedRange{segment, value})
 			} else {
 				c.preserveVersion(version)
+				c.digest -= version.computeDigest()
 				version.stamp = value
+				c.digest += version.computeDigest()
 			}
 		}
 	}
@@ -77,14 +79,28 @@ func (c *Catalog) stampKeys(change Change) {
 		// Merging a quarter at once amortizes the sort.
 		dataset.mergeDeletedRanges(c.limits.deletedRanges * 3 / 4)
 	}
+	c.updateDatasetDigest(dataset)
+}
+
+// setDeletedRange replaces the range with the same start, if any.
+func (d Dataset) setDeletedRange(deleted stampedRange) {
+	if former, isReplaced := d.deletedRanges.Set(deleted.start, deleted); isReplaced {
+		d.deletedRangeDigest -= former.computeDigest()
+	}
+	d.deletedRangeDigest += deleted.computeDigest()
+}
+
+func (d Dataset) removeDeletedRange(deleted stampedRange) {
+	d.deletedRanges.Delete(deleted.start)
+	d.deletedRangeDigest -= deleted.computeDigest()
 }
 
 func (d Dataset) clearDeletedRanges(keys keyRange) {
 	for _, deleted := range slices.Collect(iterateOverlapping(&d.deletedRanges, keys)) {
-		d.deletedRanges.Delete(deleted.start)
+		d.removeDeletedRange(deleted)
 		for _, remainder := range []keyRange{{deleted.start, keys.start}, {keys.end, deleted.end}} {
 			if remainder.start < remainder.end {
-				d.deletedRanges.Set(remainder.start, stampedRange{remainder, deleted.stamp})
+				d.setDeletedRange(stampedRange{remainder, deleted.stamp})
 			}
 		}
 	}
@@ -136,8 +152,8 @@ func (d Dataset) mergeDeletedRanges(targetCount int) {
 		}
 		// No single change decided the merged keys.
 		merged.end, merged.stamp = next.end, stamp{number: max(merged.stamp.number, next.stamp.number)}
-		d.deletedRanges.Delete(next.start)
-		d.deletedRanges.Set(merged.start, merged)
+		d.removeDeletedRange(next)
+		d.setDeletedRange(merged)
 	}
 }
 

@@ -48,6 +48,7 @@ func (c *Catalog) joinChange(identical Change, _ *pb.SubmitChange) error {
 	}
 	c.preserveChange(pending)
 	pending.unstampedKeys = pending.unstampedKeys.intersectWith(identical.unstampedKeys)
+	c.updateChangeDigest(pending)
 	return nil
 }
 
@@ -89,6 +90,7 @@ func (c *Catalog) addChange(change Change, effect *pb.SubmitChange) error {
 
 func (c *Catalog) addVersion(version Version) {
 	c.versions.Set(version.id, version)
+	c.digest += version.computeDigest()
 	c.indexPendingVersion(version)
 	c.partSpecCount += len(version.PartSpecs())
 }

@@ -188,6 +188,7 @@ func (c *Catalog) updateVersion(version Version, update func()) {
 	c.observer.OnVersionUpdating(version)
 	c.previousVersion = *version.versionRow
 	update()
+	c.digest += version.computeDigest() - Version{&c.previousVersion}.computeDigest()
 	c.indexPendingVersion(version)
 	c.observer.OnVersionUpdated(version, Version{&c.previousVersion})
 }

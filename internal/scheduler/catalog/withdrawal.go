@@ -28,6 +28,7 @@ func (c *Catalog) applyWithdrawDecision(id uint64) error {
 	}
 	c.preserveChange(change)
 	change.isWithdrawn, change.decidedSequence = true, c.sequence+1
+	c.updateChangeDigest(change)
 	c.observer.OnChangeUpdated(change)
 	return nil
 }
@@ -45,6 +46,7 @@ func (c *Catalog) applyReopenChange(id uint64) error {
 func (c *Catalog) reopenChange(change Change) {
 	c.preserveChange(change)
 	change.isWithdrawn, change.decidedSequence = false, 0
+	c.updateChangeDigest(change)
 	if change.dataset.deletedBy != 0 {
 		c.cancelChange(change, &pb.Change{Error: deletedDatasetMessage})
 		return

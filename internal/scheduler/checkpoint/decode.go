@@ -77,12 +77,15 @@ func peekFormat(reader *bufio.Reader) (format string, version uint32) {
 }
 
 func decodeFormat(reader io.Reader, expectedFormat string, load func(*recordReader) error) error {
-	buffered := bufio.NewReader(reader)
+	buffered, maxVersion := bufio.NewReader(reader), uint32(catalog.MaxCommandVersion)
+	if expectedFormat == backupFormat {
+		maxVersion = catalog.BaseCommandVersion
+	}
 	switch format, version := peekFormat(buffered); {
 	case format != expectedFormat:
 		return catalog.Errorf(catalog.Invalid, "the data is not a chunksched %s", expectedFormat)
-	case version != placement.CommandVersion:
-		return catalog.Errorf(catalog.Invalid, "the %s has format version %d, and this release has version %d", format, version, placement.CommandVersion)
+	case version < catalog.BaseCommandVersion || version > maxVersion:
+		return catalog.Errorf(catalog.Invalid, "the %s has format version %d, and this release has version %d", format, version, maxVersion)
 	}
 	_, _ = buffered.ReadSlice('\n') // The line is buffered.
 	if err := readRecords(buffered, load); err != nil {

@@ -3,7 +3,10 @@
 //
 // Each is a line that names the format and its version, followed by an S2 stream of length-delimited
 // pb.CheckpointRecord. Each block has a checksum, which is verified before its use. A CRC-32 of all
-// records ends the stream, and reveals a missing block. The format version is the command version.
+// records ends the stream, and reveals a missing block.
+//
+// A checkpoint's format version is its command version. That of a backup stays 4, because the `backup` command
+// of v0.4.0 reads the header to protect the former file. A record of the catalog has the command version.
 package checkpoint
 
 import (
@@ -34,12 +37,12 @@ const (
 // Encode writes the whole state, for Decode. The caller does not hold lock, which
 // excludes Apply; Encode takes it briefly, many times.
 func Encode(writer io.Writer, view *placement.Checkpoint, lock sync.Locker) error {
-	return encodeFormat(writer, checkpointFormat, joinRecords(view.CatalogRecords(lock), view.Records(lock)))
+	return encodeFormat(writer, checkpointFormat, view.CommandVersion(), joinRecords(view.CatalogRecords(lock), view.Records(lock)))
 }
 
 // EncodeCatalog is like Encode, but writes only the catalog, for DecodeCatalog.
 func EncodeCatalog(writer io.Writer, view *placement.Checkpoint, lock sync.Locker) error {
-	return encodeFormat(writer, backupFormat, joinRecords(view.CatalogRecords(lock), slices.Values([]*pb.CheckpointRecord{})))
+	return encodeFormat(writer, backupFormat, catalog.BaseCommandVersion, joinRecords(view.CatalogRecords(lock), slices.Values([]*pb.CheckpointRecord{})))
 }
 
 // EncodeRecords is Encode for the state that the given records describe.
@@ -85,8 +88,8 @@ func joinRecords(catalogRecords iter.Seq[*pb.CatalogCheckpointRecord], otherReco
 	}
 }
 
-func encodeFormat(writer io.Writer, format string, records iter.Seq[*pb.CheckpointRecord]) error {
-	if _, err := fmt.Fprintf(writer, formatLine, format, placement.CommandVersion); err != nil {
+func encodeFormat(writer io.Writer, format string, version uint32, records iter.Seq[*pb.CheckpointRecord]) error {
+	if _, err := fmt.Fprintf(writer, formatLine, format, version); err != nil {
 		return err
 	}
 	compressor := s2.NewWriter(writer, s2.WriterConcurrency(1), s2.WriterBlockSize(blockBytes))

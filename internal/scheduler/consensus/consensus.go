@@ -123,8 +123,10 @@ type Config struct {
 	// never be restored together with Directory. If it is empty, every start needs both peers.
 	MarkDirectory string
 	StateMachine  StateMachine
-	// CommandVersion is the newest format of commands that StateMachine applies. It is announced to the peers.
+	// CommandVersion is announced to the peers. Only members with the same one compare their digests.
 	CommandVersion uint32
+	// MaxCommandVersion is the newest format of commands that StateMachine applies; see Node.GetCommonCommandVersion.
+	MaxCommandVersion uint32
 	// MinPeerCommandVersion is the lowest CommandVersion of a peer that this node talks to.
 	MinPeerCommandVersion uint32
 	// CheckCanLead is optional, and must not block. While it fails, a follower reports itself as recovering, with that problem.

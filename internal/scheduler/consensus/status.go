@@ -55,6 +55,8 @@ type nodeStatus struct {
 	// CommandVersion is as in greeting.
 	CommandVersion uint32      `json:"command_version"`
 	Incarnation    incarnation `json:"incarnation"`
+	// MaxCommandVersion is zero from v0.4.0.
+	MaxCommandVersion uint32 `json:"max_command_version,omitempty"`
 	// MarkIncarnation is empty if the node has no mark.
 	MarkIncarnation  string            `json:"mark_incarnation"`
 	PeerIncarnations map[string]string `json:"peer_incarnations"`
@@ -95,7 +97,7 @@ func (s *nodeStatus) confirmsIncarnation(name, id string) bool {
 func (n *Node) buildStatus() *nodeStatus {
 	status := &nodeStatus{
 		Name: n.config.Name, Address: n.config.AdvertiseAddress, ProcessID: n.processID, State: n.getState(),
-		Last: n.store.getLastPosition(), Term: n.store.getTerm(), CommandVersion: n.config.CommandVersion,
+		Last: n.store.getLastPosition(), Term: n.store.getTerm(), CommandVersion: n.config.CommandVersion, MaxCommandVersion: n.config.MaxCommandVersion,
 		UpdateCount: n.store.mark.getUpdateCount(), Incarnation: n.recovery.getIncarnation(), Problem: n.DescribeProblem(), Remedy: n.describeRemedy(),
 		NeedsBothPeers: !isClosed(n.recovery.answered) && n.recovery.getEvidence().showsLostData(),
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// This file has what the caller needs to convert the log of an earlier release.
+// This file has what the caller needs to convert the log of an earlier release, and to raise its command version.
 
 // Follower is a peer that could take over the leadership.
 type Follower struct {
@@ -24,6 +24,20 @@ func (n *Node) ListFollowers(ctx context.Context) (followers []Follower) {
 		}
 	}
 	return followers
+}
+
+// GetCommonCommandVersion returns the lowest Config.MaxCommandVersion of the three members. It is
+// zero unless both peers have answered their latest polls. It does not block.
+func (n *Node) GetCommonCommandVersion() uint32 {
+	version := n.config.MaxCommandVersion
+	for _, p := range n.peers {
+		status := p.getStatus()
+		if status == nil {
+			return 0
+		}
+		version = min(version, status.MaxCommandVersion)
+	}
+	return version
 }
 
 // GetAppliedIndex returns the index of the last entry or checkpoint that a Comparable has applied.

@@ -39,6 +39,8 @@ func (d *Driver) logCommit(commit *schedulercore.Commit) {
 		switch effect := record.GetEffect().GetEffect().(type) {
 		case *pb.CatalogEffect_UpdateSettings:
 			addRecord(slog.LevelInfo, "settings changed", "values", effect.UpdateSettings.GetValues())
+		case *pb.CatalogEffect_RaiseCommandVersion:
+			addRecord(slog.LevelInfo, "command version raised: no scheduler can be downgraded", "command_version", effect.RaiseCommandVersion)
 		case *pb.CatalogEffect_RevokeNode:
 			addRecord(slog.LevelWarn, "node revoked", "node", effect.RevokeNode.GetName())
 		case *pb.CatalogEffect_SetObjectState:

@@ -61,8 +61,11 @@ func (s *State) Apply(term uint64, command *pb.Command) *Result {
 }
 
 func (s *State) dispatchCommand(command *pb.Command) error {
+	if version := command.GetCommandVersion(); version > s.CommandVersion() && s.ClusterID() != "" {
+		s.applyEffect(catalog.NewRaiseEffect(version))
+	}
 	if initialize := command.GetInitialize(); initialize != nil {
-		return s.applyEffect(catalog.NewInitializeEffect(initialize.GetClusterId(), initialize.GetSettings())).Err
+		return s.applyInitialize(initialize, command.GetCommandVersion())
 	}
 	if s.ClusterID() == "" {
 		return catalog.Errorf(catalog.Unavailable, "the cluster is not yet initialized")

@@ -73,6 +73,9 @@ func (c *Checkpoint) Release() {
 // Sequence is that of the catalog's last record.
 func (c *Checkpoint) Sequence() uint64 { return c.sequence }
 
+// CommandVersion is that of the state.
+func (c *Checkpoint) CommandVersion() uint32 { return c.catalog.CommandVersion() }
+
 // Number is the newest commit number.
 func (c *Checkpoint) Number() uint64 { return c.header.GetNumber() }
 

@@ -11,9 +11,16 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// CommandVersion names the rules by which this release applies commands. A scheduler stops at
-// an entry of a newer version.
-const CommandVersion = 4
+// CommandVersion returns the committed version of the rules; see catalog.MaxCommandVersion.
+func (s *State) CommandVersion() uint32 { return s.catalog.CommandVersion() }
+
+func (s *State) applyInitialize(initialize *pb.Initialize, commandVersion uint32) error {
+	effect := catalog.NewInitializeEffect(initialize.GetClusterId(), initialize.GetSettings())
+	if effect.GetInitialize().CommandVersion = 0; commandVersion > catalog.BaseCommandVersion {
+		effect.GetInitialize().CommandVersion = commandVersion
+	}
+	return s.applyEffect(effect).Err
+}
 
 // DecodeCommand decodes a log entry. It refuses one of a newer release, which this
 // replica would apply differently from the others.
@@ -26,8 +33,8 @@ func DecodeCommand(data []byte) (*pb.Command, error) {
 		number, _, _ := protowire.ConsumeTag(unknown)
 		return nil, fmt.Errorf("its field %d comes from a newer release: upgrade this scheduler", number)
 	}
-	if version := command.GetCommandVersion(); version > CommandVersion {
-		return nil, fmt.Errorf("command version %d comes from a newer release: upgrade this scheduler", version)
+	if err := catalog.CheckCommandVersion(command.GetCommandVersion()); err != nil {
+		return nil, err
 	}
 	return command, nil
 }

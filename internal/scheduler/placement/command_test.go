@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -27,7 +28,7 @@ func TestCommandOfANewerReleaseIsRefused(t *testing.T) {
 }
 
 func TestUnknownCommandVersionStopsAScheduler(t *testing.T) {
-	data, err := proto.Marshal(&pb.Command{CommandVersion: placement.CommandVersion + 1})
+	data, err := proto.Marshal(&pb.Command{CommandVersion: catalog.MaxCommandVersion + 1})
 	require.NoError(t, err)
 	_, err = placement.DecodeCommand(data)
 	require.ErrorContains(t, err, "upgrade this scheduler")

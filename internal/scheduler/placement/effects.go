@@ -40,6 +40,8 @@ func (s *State) applyProposedEffect(effect *pb.CatalogEffect) {
 		*pb.CatalogEffect_EnableParts, *pb.CatalogEffect_SplitVersion, *pb.CatalogEffect_DiscardParts, *pb.CatalogEffect_JoinParts,
 		*pb.CatalogEffect_EndRetentionHold, *pb.CatalogEffect_BeginEpoch, *pb.CatalogEffect_EndRecovery:
 		outcome.Err = catalog.Errorf(catalog.Invalid, "the effect %T has preconditions on the placement, and cannot be proposed directly", effect.GetEffect())
+	case *pb.CatalogEffect_RaiseCommandVersion:
+		outcome.Err = catalog.Errorf(catalog.Invalid, "only a command's command_version raises the version, because earlier releases stop at it")
 	case *pb.CatalogEffect_RevokeNode:
 		outcome = s.applyRevocation(effect)
 	case *pb.CatalogEffect_SetDraining:

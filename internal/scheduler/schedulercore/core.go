@@ -89,6 +89,9 @@ type Config struct {
 	OnLostCommits func()
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
 	ReadWallClock func() time.Time
+	// GetCommonCommandVersion returns the lowest of the newest versions that the three schedulers
+	// announce, or zero if one is unknown. Nil means that all have this release.
+	GetCommonCommandVersion func() uint32
 	// NewPlanner is called at the start of each term. Nil selects planner.New.
 	NewPlanner func(current *placement.State, now time.Duration) Planner
 }
@@ -191,7 +194,7 @@ func (c *Core) BecomeLeader(term uint64, now time.Duration) {
 	c.leader.planner.ResumeTimers(c.timers)
 	if c.state.ClusterID() == "" {
 		initialize := &pb.Initialize{ClusterId: c.config.ClusterID, Settings: c.config.InitialSettings.ToProto()}
-		c.output.Propose(&pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Initialize{Initialize: initialize}})
+		c.output.Propose(&pb.Command{CommandVersion: c.getCommonCommandVersion(), Command: &pb.Command_Initialize{Initialize: initialize}})
 	}
 }
 

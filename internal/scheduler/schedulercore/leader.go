@@ -55,6 +55,8 @@ type leader struct {
 	barrierCount   uint64
 	// isCycleInFlight means that a proposed cycle has not been applied.
 	isCycleInFlight bool
+	// proposedCommandVersion is zero unless this term has proposed a raise.
+	proposedCommandVersion uint32
 }
 
 type batchSource struct {
@@ -123,6 +125,7 @@ func (l *leader) tick(now time.Duration) {
 		l.fence.reportsCountAt = now + l.settings.HeartbeatInterval
 	}
 	l.lastTickAt = now
+	l.raiseCommandVersion()
 	l.expireSources(now)
 	l.renewFormerIntervalNodes(now)
 	l.sendDueArchiveRequest(now)

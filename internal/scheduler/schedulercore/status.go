@@ -25,7 +25,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		ClusterId: c.state.ClusterID(), Snapshot: c.state.Number(), Watermark: c.state.Watermark(),
 		PendingChanges: int64(c.state.PendingChangeCount()), MassFailure: l.isMassFailure(now), Restoring: c.state.IsRestoring(),
 		Downloads: c.state.Totals().Count[placement.Assigned], Gateways: uint32(l.gateways.byName.Len()),
-		CommandVersion: placement.CommandVersion, VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
+		CommandVersion: c.state.CommandVersion(), VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()

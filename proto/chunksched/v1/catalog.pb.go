@@ -194,6 +194,7 @@ type CatalogEffect struct {
 	//	*CatalogEffect_ClaimInvitation
 	//	*CatalogEffect_RevokeInvitation
 	//	*CatalogEffect_RecordUsage
+	//	*CatalogEffect_RaiseCommandVersion
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
 	Call          *Call `protobuf:"bytes,30,opt,name=call,proto3" json:"call,omitempty"`
@@ -553,6 +554,15 @@ func (x *CatalogEffect) GetRecordUsage() *RecordUsage {
 	return nil
 }
 
+func (x *CatalogEffect) GetRaiseCommandVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_RaiseCommandVersion); ok {
+			return x.RaiseCommandVersion
+		}
+	}
+	return 0
+}
+
 func (x *CatalogEffect) GetCall() *Call {
 	if x != nil {
 		return x.Call
@@ -722,6 +732,11 @@ type CatalogEffect_RecordUsage struct {
 	RecordUsage *RecordUsage `protobuf:"bytes,203,opt,name=record_usage,json=recordUsage,proto3,oneof"`
 }
 
+type CatalogEffect_RaiseCommandVersion struct {
+	// The command version from this record on. A release that lacks this effect refuses the archive.
+	RaiseCommandVersion uint32 `protobuf:"varint,500,opt,name=raise_command_version,json=raiseCommandVersion,proto3,oneof"`
+}
+
 func (*CatalogEffect_Initialize) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CreateDataset) isCatalogEffect_Effect() {}
@@ -791,6 +806,8 @@ func (*CatalogEffect_ClaimInvitation) isCatalogEffect_Effect() {}
 func (*CatalogEffect_RevokeInvitation) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_RecordUsage) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_RaiseCommandVersion) isCatalogEffect_Effect() {}
 
 // Call identifies an API call across its attempts.
 type Call struct {
@@ -947,11 +964,13 @@ func (x *CallOutcome) GetConflict() *Conflict {
 
 // Initialize is the first command of a cluster. A repetition has no effect.
 type Initialize struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Settings  *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Zero for version 4. In a log, that of the Command replaces it.
+	CommandVersion uint32 `protobuf:"varint,500,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Initialize) Reset() {
@@ -996,6 +1015,13 @@ func (x *Initialize) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Initialize) GetCommandVersion() uint32 {
+	if x != nil {
+		return x.CommandVersion
+	}
+	return 0
 }
 
 type NameList struct {
@@ -1735,6 +1761,7 @@ type CatalogCheckpointRecord struct {
 	// Types that are valid to be assigned to Record:
 	//
 	//	*CatalogCheckpointRecord_Header
+	//	*CatalogCheckpointRecord_CommandVersion
 	//	*CatalogCheckpointRecord_Dataset
 	//	*CatalogCheckpointRecord_Version
 	//	*CatalogCheckpointRecord_VersionPage
@@ -1797,6 +1824,15 @@ func (x *CatalogCheckpointRecord) GetHeader() *CatalogHeader {
 		}
 	}
 	return nil
+}
+
+func (x *CatalogCheckpointRecord) GetCommandVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Record.(*CatalogCheckpointRecord_CommandVersion); ok {
+			return x.CommandVersion
+		}
+	}
+	return 0
 }
 
 func (x *CatalogCheckpointRecord) GetDataset() *CatalogDataset {
@@ -1924,6 +1960,11 @@ type CatalogCheckpointRecord_Header struct {
 	Header *CatalogHeader `protobuf:"bytes,1,opt,name=header,proto3,oneof"`
 }
 
+type CatalogCheckpointRecord_CommandVersion struct {
+	// Absent for version 4. It is no field of the header, so that v0.4.0 refuses it.
+	CommandVersion uint32 `protobuf:"varint,500,opt,name=command_version,json=commandVersion,proto3,oneof"`
+}
+
 type CatalogCheckpointRecord_Dataset struct {
 	// In ID order.
 	Dataset *CatalogDataset `protobuf:"bytes,2,opt,name=dataset,proto3,oneof"`
@@ -1983,6 +2024,8 @@ type CatalogCheckpointRecord_UsageAccount struct {
 }
 
 func (*CatalogCheckpointRecord_Header) isCatalogCheckpointRecord_Record() {}
+
+func (*CatalogCheckpointRecord_CommandVersion) isCatalogCheckpointRecord_Record() {}
 
 func (*CatalogCheckpointRecord_Dataset) isCatalogCheckpointRecord_Record() {}
 
@@ -3421,7 +3464,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xa6\x10\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xdd\x10\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3466,7 +3509,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x0eadd_invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\raddInvitation\x12L\n" +
 	"\x10claim_invitation\x18\xc9\x01 \x01(\v2\x1e.chunksched.v1.ClaimInvitationH\x00R\x0fclaimInvitation\x12.\n" +
 	"\x11revoke_invitation\x18\xca\x01 \x01(\tH\x00R\x10revokeInvitation\x12@\n" +
-	"\frecord_usage\x18\xcb\x01 \x01(\v2\x1a.chunksched.v1.RecordUsageH\x00R\vrecordUsage\x12'\n" +
+	"\frecord_usage\x18\xcb\x01 \x01(\v2\x1a.chunksched.v1.RecordUsageH\x00R\vrecordUsage\x125\n" +
+	"\x15raise_command_version\x18\xf4\x03 \x01(\rH\x00R\x13raiseCommandVersion\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
@@ -3482,12 +3526,13 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06change\x18\x03 \x01(\x04R\x06change\x123\n" +
-	"\bconflict\x18\x04 \x01(\v2\x17.chunksched.v1.ConflictR\bconflict\"`\n" +
+	"\bconflict\x18\x04 \x01(\v2\x17.chunksched.v1.ConflictR\bconflict\"\x8a\x01\n" +
 	"\n" +
 	"Initialize\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
-	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\" \n" +
+	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12(\n" +
+	"\x0fcommand_version\x18\xf4\x03 \x01(\rR\x0ecommandVersion\" \n" +
 	"\bNameList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x83\x01\n" +
 	"\rDeleteDataset\x12\x12\n" +
@@ -3536,9 +3581,10 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\"8\n" +
 	"\n" +
 	"BeginEpoch\x12*\n" +
-	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\"\xce\x06\n" +
+	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\"\xfa\x06\n" +
 	"\x17CatalogCheckpointRecord\x126\n" +
-	"\x06header\x18\x01 \x01(\v2\x1c.chunksched.v1.CatalogHeaderH\x00R\x06header\x129\n" +
+	"\x06header\x18\x01 \x01(\v2\x1c.chunksched.v1.CatalogHeaderH\x00R\x06header\x12*\n" +
+	"\x0fcommand_version\x18\xf4\x03 \x01(\rH\x00R\x0ecommandVersion\x129\n" +
 	"\adataset\x18\x02 \x01(\v2\x1d.chunksched.v1.CatalogDatasetH\x00R\adataset\x129\n" +
 	"\aversion\x18\x03 \x01(\v2\x1d.chunksched.v1.CatalogVersionH\x00R\aversion\x12#\n" +
 	"\fversion_page\x18\f \x01(\fH\x00R\vversionPage\x12B\n" +
@@ -3892,10 +3938,12 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_ClaimInvitation)(nil),
 		(*CatalogEffect_RevokeInvitation)(nil),
 		(*CatalogEffect_RecordUsage)(nil),
+		(*CatalogEffect_RaiseCommandVersion)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_catalog_proto_msgTypes[18].OneofWrappers = []any{
 		(*CatalogCheckpointRecord_Header)(nil),
+		(*CatalogCheckpointRecord_CommandVersion)(nil),
 		(*CatalogCheckpointRecord_Dataset)(nil),
 		(*CatalogCheckpointRecord_Version)(nil),
 		(*CatalogCheckpointRecord_VersionPage)(nil),

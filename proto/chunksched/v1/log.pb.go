@@ -215,7 +215,7 @@ func (OperationKind) EnumDescriptor() ([]byte, []int) {
 // numbers are never reused.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without one, it only carries archived_sequence.
+	// Without one, it only carries archived_sequence or command_version.
 	//
 	// Types that are valid to be assigned to Command:
 	//

@@ -1112,8 +1112,8 @@ type Assignment struct {
 	Settings *Settings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	// All revoked node names. Set whenever settings is set.
 	RevokedNodes []string `protobuf:"bytes,10,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
-	// The committed command version. A registration at a lower one has lost the newer
-	// fields of its spec, so the worker registers again when it rises.
+	// The last command version that has added fields to WorkerSpec. A registration at a lower
+	// one has lost them, so the worker registers again when it rises.
 	CommandVersion uint32 `protobuf:"varint,11,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
 	// For workers of v0.3.0: a recovery is in progress, so no gateway gets this number.
 	Restoring bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`

@@ -36,7 +36,7 @@ type Fixture struct {
 // New returns an initialized state with one empty dataset. onApply may be nil.
 func New(t require.TestingT, onApply func(*pb.Command, *placement.Result)) *Fixture {
 	f := &Fixture{State: placement.New(), T: t, Term: 1, OnApply: onApply}
-	f.MustRun(&pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
+	f.MustRun(&pb.Command{CommandVersion: catalog.MaxCommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
 	f.CreateDataset(&pb.Dataset{Name: DatasetName})
 	return f
 }

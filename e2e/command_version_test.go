@@ -1,0 +1,150 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func (w workspace) getCommandVersion() int {
+	return runJSONCommand[struct {
+		CommandVersion int `json:"command_version"`
+	}](w, "status").CommandVersion
+}
+
+func (w workspace) waitForCommandVersion5() {
+	waitUntil(w.t, "the command version is 5", func() bool { return w.getCommandVersion() == 5 })
+}
+
+// waitForAnyOutput polls often enough for a crash to follow the output at once.
+func waitForAnyOutput(t *testing.T, processes []*process, text string) {
+	for deadline := time.Now().Add(testTimeout); !slices.ContainsFunc(processes, func(started *process) bool { return started.hasOutput(text) }); {
+		require.True(t, time.Now().Before(deadline), "no process has logged %q", text)
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// upgradeTwoSchedulers leaves the third at v0.4.0, and lets the first lead.
+func (c *releasedCluster) upgradeTwoSchedulers(schedulers []*node) (processes []*process) {
+	for _, scheduler := range schedulers[:2] {
+		processes = append(processes, c.upgradeNode(scheduler))
+		waitUntilNodeIsReady(c.t, *scheduler)
+		c.waitUntilSchedulersAreRestartable()
+	}
+	c.runCommand("leader transfer %s", schedulers[0].Name)
+	c.publishCorrection(c.workspace)
+	return processes
+}
+
+func TestNewClusterHasCommandVersion5(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "1", "--gateways", "1")
+	assert.Equal(t, 5, w.getCommandVersion())
+}
+
+func TestCommandVersionStaysWhileASchedulerIsReleasedOrDown(t *testing.T) {
+	c := startClusterOfCommandVersion4(t)
+	schedulers := c.dev.getSchedulers()
+	c.upgradeTwoSchedulers(schedulers)
+	require.Equal(t, 4, c.getCommandVersion())
+	killNode(t, *schedulers[2])
+	c.publishCorrection(c.workspace)
+	c.runCommand("backup mixed.backup")
+	require.Equal(t, 4, c.getCommandVersion())
+
+	c.startNode(schedulers[2])
+	c.waitUntilSchedulersAreRestartable()
+	c.runCommand("leader transfer %s", schedulers[2].Name)
+	c.publishCorrection(c.release)
+	c.release.runCommand("restore mixed.backup")
+
+	c.upgradeNode(schedulers[2])
+	c.waitForCommandVersion5()
+}
+
+func TestCrashAtTheRaiseLosesNothing(t *testing.T) {
+	for _, losesDisks := range []bool{false, true} {
+		t.Run(fmt.Sprintf("loses disks: %t", losesDisks), func(t *testing.T) {
+			c := startClusterOfCommandVersion4(t)
+			c.release.runCommand("dataset create pending --replicas 5")
+			c.writeFile("pending.jsonl", buildRows(0, 10, 0))
+			pending := runJSONCommand[changeStatus](c.release, "chunk put pending pending.jsonl --range 0:10")
+			stopReaders := startReaders(t, c.dev)
+			schedulers := c.dev.getSchedulers()
+			processes := c.upgradeTwoSchedulers(schedulers)
+			expectedRows := c.runCommand("query corrected")
+
+			processes = append(processes, c.upgradeNode(schedulers[2]))
+			waitForAnyOutput(t, processes, "command version raised")
+			if losesDisks {
+				c.rebootSchedulers(schedulers, os.RemoveAll)
+				c.waitForEpoch(1)
+			} else {
+				require.NoError(t, errors.Join(processes[0].Process.Kill(), processes[1].Process.Kill(), processes[2].Process.Kill()))
+				for _, scheduler := range schedulers {
+					c.upgradeNode(scheduler)
+				}
+			}
+			c.waitForCommandVersion5()
+			waitUntil(t, "no recovery runs", func() bool { return !c.getStatus().Restoring })
+			require.True(t, expectedRows == c.runCommand("query corrected"))
+			c.runCommand("dataset set pending --replicas 3")
+			c.runCommand("change status %d --wait", pending.ID)
+			assert.Equal(t, buildRows(0, 10, 0), c.runCommand("query pending"))
+			c.publishCorrection(c.release)
+			c.waitUntilSchedulersAreRestartable()
+			stopReaders()
+		})
+	}
+}
+
+func TestReleaseRefusesTheLogArchiveAndBackupAfterTheRaise(t *testing.T) {
+	c := startClusterOfCommandVersion4(t)
+	schedulers := c.dev.getSchedulers()
+	c.release.runCommand("backup cluster.backup")
+	c.upgradeTwoSchedulers(schedulers)
+	c.upgradeNode(schedulers[2])
+	c.waitForCommandVersion5()
+	c.publishCorrection(c.workspace)
+	expectedRows := c.runCommand("query corrected")
+	// The released command reads the headers of both files.
+	c.release.runCommand("backup cluster.backup")
+	c.waitUntilSchedulersAreRestartable()
+
+	killNode(t, *schedulers[2])
+	schedulers[2].Command[0] = c.release.binary
+	follower := c.startNode(schedulers[2])
+	waitUntil(t, "the released scheduler stops", func() bool { return syscall.Kill(schedulers[2].PID, 0) != nil })
+	assert.True(t, follower.hasOutput("command version 5 comes from a newer release") || follower.hasOutput("has format version 5"))
+
+	c.upgradeNode(schedulers[2])
+
+	// The first archive has the raise as a record, and the second in the checkpoint of a seal.
+	for index, refusal := range []string{"unknown effect type", "unknown catalog record type"} {
+		for _, scheduler := range schedulers {
+			killNode(t, *scheduler)
+			require.NoError(t, os.RemoveAll(scheduler.DataDirectory))
+			scheduler.Command[0] = c.release.binary
+		}
+		processes := []*process{c.startNode(schedulers[0]), c.startNode(schedulers[1]), c.startNode(schedulers[2])}
+		waitForAnyOutput(t, processes, refusal)
+		for _, scheduler := range schedulers {
+			c.upgradeNode(scheduler)
+		}
+		c.waitForEpoch(uint64(index + 1))
+		waitUntil(t, "the recovery has ended", func() bool { return !c.getStatus().Restoring })
+		require.Equal(t, 5, c.getCommandVersion())
+		require.True(t, expectedRows == c.runCommand("query corrected"))
+	}
+
+	other := workspace{t: t, directory: t.TempDir()}.withRelease("14252be6")
+	other.startDev("--workers", "1", "--gateways", "1")
+	assert.Contains(t, other.runFailingCommand("restore %s", c.getPath("cluster.backup")), "unknown catalog record type")
+}
