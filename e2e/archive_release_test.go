@@ -11,8 +11,15 @@ import (
 
 func TestArchiveThatTheReleaseCollectedAboveItsFloorIsRecovered(t *testing.T) {
 	w := newWorkspace(t)
-	releasedBinary := w.withRelease("14252be6").binary
-	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	release := w.withRelease("14252be6")
+	releasedBinary, dev := release.binary, release.startWithRows(1, 1, "heartbeat_interval=500ms")
+	// The third scheduler keeps the command version at 4.
+	for _, scheduler := range dev.getSchedulers()[:2] {
+		w.upgradeNode(scheduler)
+		waitUntilNodeIsReady(t, *scheduler)
+		w.waitUntilSchedulersAreRestartable()
+	}
+	w.runCommand("leader transfer %s", dev.getSchedulers()[0].Name)
 	recoverWith := func(binary string, epoch uint64) {
 		expected := w.listChunks()[0].SHA256
 		for _, scheduler := range dev.getSchedulers() {

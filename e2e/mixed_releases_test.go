@@ -67,7 +67,8 @@ func TestReleasedSchedulerFollowsLeadsAndRecoversFromANewArchive(t *testing.T) {
 	expectedRows := c.runCommand("query corrected")
 
 	for epoch, binary := range []string{c.release.binary, binaryPath, c.release.binary} {
-		for _, scheduler := range schedulers {
+		// The third scheduler keeps the command version at 4. Among empty disks, the first recovers.
+		for _, scheduler := range schedulers[:2] {
 			scheduler.Command[0] = binary
 		}
 		c.rebootSchedulers(schedulers, os.RemoveAll)
