@@ -4,8 +4,7 @@
 
 | symptom | cause | why it is open | test |
 | --- | --- | --- | --- |
-| A recovery publishes a decided correction whose copies are lost. | The epoch's first record publishes each decision, before any inventory. | That is in `Apply`. Withdrawing the decision is unsafe, because gateways may have served it. It needs evidence from the nodes, and a new command version. | `TestRecoveryPublishesNoCorrectionWithoutAHolder` |
-| A fill lists a chunk that no worker has until its download ends. | The first snapshot waits for no download. | Hiding the chunk would give partial answers. Waiting would leave every other chunk unserved, for as long as the downloads take. | `TestFillPublishesNoChunkWithoutAHolder` |
+| A recovery publishes a decided correction whose copies are lost, and cannot be downloaded. | The epoch's first record publishes each decision. | [No rule avoids that](recovery-publishes-unplaced-chunks.md#what-remains-and-why). | `TestRecoveryPublishesNoCorrectionWithoutAHolder` |
 | A base from the last moment before a recovery is refused. | The archive has the decision and not the publication, which is repeated with a later stamp. | The lost number is unknown, so accepting the base could overwrite unseen data. The archive must get the number before gateways do. | `TestRecoveryKeepsTheBaseOfAnUnarchivedPublication` |
 | `snapshot=N` expires at a recovery. | `Apply` starts the history again. | Because of the previous row, the recovered catalog cannot rebuild every earlier snapshot. | `TestRecoveryKeepsTheSnapshotsOfTheRetention` |
 | Recoveries more frequent than the retention stop all deletions. | `Apply` starts every retention again. | The archive does not say when a version was replaced. | `TestRepeatedRecoveriesPostponeNoExpiry` |

@@ -60,7 +60,7 @@ func (d *dispatcher) serveDemands() {
 }
 
 func (d *dispatcher) isDeferred(reason pb.Reason) bool {
-	return d.Step.MassFailure && (reason == priority.Repair || reason == priority.Drain || reason == priority.Hot)
+	return d.Step.MassFailure && !d.State.IsRestoring() && (reason == priority.Repair || reason == priority.Drain || reason == priority.Hot)
 }
 
 func (d *dispatcher) serveQueue(reason pb.Reason) {

@@ -59,6 +59,8 @@ type Planner struct {
 	balancer    *balancer
 	siteMover   *siteMover
 	reviewer    *reviewer
+	// hasUnplacedVersions means that a step has had UnplacedVersions.
+	hasUnplacedVersions bool
 }
 
 // New scans the unsettled versions, for work that an earlier leader left.
@@ -108,15 +110,18 @@ func newComponents(context *planning.Context) *Planner {
 // scanUnsettledVersions waits for the end of a recovery, until which nearly all are unsettled.
 func (p *Planner) scanUnsettledVersions() {
 	for version := range p.State.UnsettledVersions() {
-		if isSettled(version) {
-			continue
+		if !isSettled(version) {
+			p.trackVersion(version)
 		}
-		p.tasks.sweep.addVersions(version)
-		p.hotReplicas.track(version, p.Now)
-		for replica := range version.Replicas() {
-			if replica.State() == placement.Assigned {
-				p.fleet.ObserveDownload(version, replica)
-			}
+	}
+}
+
+func (p *Planner) trackVersion(version placement.Version) {
+	p.tasks.sweep.addVersions(version)
+	p.hotReplicas.track(version, p.Now)
+	for replica := range version.Replicas() {
+		if replica.State() == placement.Assigned {
+			p.fleet.ObserveDownload(version, replica)
 		}
 	}
 }
@@ -207,11 +212,7 @@ func (p *Planner) Plan(step *Step) {
 	p.fleet.StartStep()
 	p.balancer.resumeRelistings()
 	if p.State.IsRestoring() {
-		// Further inventories would mark the reviewed versions again, and scanUnsettledVersions follows the last.
-		p.tasks.sweep = sweepQueue{}
-		if !step.IsHalfFull() {
-			p.reviewer.reviewVersions()
-		}
+		p.planRecovery(step)
 		return
 	}
 	p.hotReplicas.adjustExtraReplicas()
@@ -228,6 +229,23 @@ func (p *Planner) Plan(step *Step) {
 	}
 	if p.balancer.canRebalance() {
 		p.siteMover.moveBetweenSites()
+	}
+}
+
+func (p *Planner) planRecovery(step *Step) {
+	if !p.hasUnplacedVersions {
+		// Further inventories would mark the reviewed versions again, and scanUnsettledVersions follows the last.
+		p.tasks.sweep = sweepQueue{}
+	}
+	for _, version := range step.UnplacedVersions {
+		p.hasUnplacedVersions = true
+		p.trackVersion(version)
+	}
+	if !step.IsHalfFull() {
+		p.reviewer.reviewVersions()
+	}
+	if p.hasUnplacedVersions && !p.Settings.PauseDownloads {
+		p.dispatcher.serveDemands()
 	}
 }
 

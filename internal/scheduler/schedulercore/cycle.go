@@ -72,6 +72,7 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 			step.Add(&pb.Operation{Kind: placement.OpWithdrawDecision, Change: change.ID()})
 		}
 	}
+	step.UnplacedVersions = l.recovery.downloads.takeUnplanned()
 	l.planner.Plan(step)
 	l.probeDestinations(step)
 	// A drop relies on the liveness of the other holders.

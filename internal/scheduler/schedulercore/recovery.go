@@ -43,6 +43,7 @@ type recoveryProgress struct {
 	isWaived    bool
 	// readmitsAdopters is the result of that method for the cycle in flight.
 	readmitsAdopters bool
+	downloads        recoveryDownloads
 }
 
 func resumeRecovery(timers *pb.LeaderTimers, now time.Duration) recoveryProgress {
@@ -74,6 +75,8 @@ func (c *Core) WaiveWorkerMajority(now time.Duration) (bool, error) {
 	case c.leader.isArchiveRolledBack():
 		recovery.isRollbackAccepted = true
 		c.leader.reportLostCommits()
+	case len(recovery.downloads.versions) > 0:
+		recovery.downloads.isWaived = true
 	case !c.state.IsRestoring() || recovery.hasMajority || recovery.isRollbackAccepted:
 		return false, nil
 	default:
@@ -125,15 +128,19 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 	switch waited := step.Now - l.recovery.majorityAt; {
 	case waited < l.getFenceTimeout():
 		return "the workers' inventories"
-	case waited >= l.getInventoryTimeout():
+	case waited >= l.getInventoryTimeout() || len(l.recovery.downloads.versions) > 0:
 	case step.IsHalfFull() || !l.planner.IsIdle() || step.Now < l.recovery.inventoryDeadline && l.hasIncompleteInventory():
 		return "the workers' inventories"
 	case waited < l.getHolderTimeout() && (len(step.Operations) > 0 || !l.isFleetConnected()):
 		if count := l.countChunksWithoutHolder(); count > 0 {
+			if len(step.Operations) == 0 && !l.state.Catalog().IsRecoveringFromLoss() {
+				// The leases would not outlast one wait after the other.
+				l.findAwaitedDownloads(step)
+			}
 			return "a holder of " + english.Plural(count, "chunk", "") + ", for at most " + l.getHolderTimeout().String()
 		}
 	}
-	return ""
+	return l.findAwaitedDownloads(step)
 }
 
 // hasLeftFormerEpoch relies on a worker reporting no number of an epoch that is not on its disk,
@@ -181,17 +188,18 @@ func (l *leader) getInventoryTimeout() time.Duration {
 	return l.getHolderTimeout() + time.Duration(replicaCount/minReplicasPerCycle)*l.settings.Cycle
 }
 
+func isReadableReplica(replica placement.Replica) bool {
+	return (replica.State() == placement.Listed || replica.State() == placement.Confirmed) && replica.Worker().IsConnected()
+}
+
 func (l *leader) countChunksWithoutHolder() (count int) {
-	isReadable := func(replica placement.Replica) bool {
-		return (replica.State() == placement.Listed || replica.State() == placement.Confirmed) && replica.Worker().IsConnected()
-	}
-	lacksHolder := func(version placement.Version) bool { return !version.HasReplica(isReadable) }
+	lacksHolder := func(version placement.Version) bool { return !version.HasReplica(isReadableReplica) }
 	for version := range l.state.UnsettledVersions() {
 		switch {
 		case version.Phase() != catalog.Visible || version.IsPart():
 		case !version.HasParts() && lacksHolder(version):
 			count++
-		case slices.ContainsFunc(version.Parts(), lacksHolder) && version.CountOperators(isReadable) < version.Floor():
+		case slices.ContainsFunc(version.Parts(), lacksHolder) && version.CountOperators(isReadableReplica) < version.Floor():
 			// Whole copies below their floor may be false claims, and would replace the parts.
 			count++
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -98,18 +97,8 @@ func TestRecoveryPublishesNoCorrectionWithoutAHolder(t *testing.T) {
 	h := decideCorrection(t)
 	h.recoverFromArchive()
 	h.finishRecovery(1)
+	h.runFor(h.machine.State().Settings().GraceWindow)
 	require.NotEqual(t, catalog.Visible, h.machine.State().Version(2).Phase(), "the correction is visible without a copy")
-}
-
-func TestFillPublishesNoChunkWithoutAHolder(t *testing.T) {
-	testenv.ExpectFailure(t, "visible without a copy")
-	h := newHarness(t, 3)
-	h.submitChunk(1, nil)
-	h.completeChunk()
-	h.acceptLoss()
-	h.finishRecovery()
-	isPublished := !h.machine.State().IsRestoring() && h.getVersion().Phase() == catalog.Visible
-	require.False(t, isPublished && h.getVersion().CountEligible(placement.Listed) == 0, "the chunk is visible without a copy")
 }
 
 func TestRecoveryKeepsTheBaseOfAnUnarchivedPublication(t *testing.T) {

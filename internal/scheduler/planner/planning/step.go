@@ -24,6 +24,8 @@ type Step struct {
 	ArchivedSequence uint64
 	// MassFailure restricts repairs to last copies.
 	MassFailure bool
+	// UnplacedVersions, each given once, are those that a recovery downloads before its first snapshot.
+	UnplacedVersions []placement.Version
 	// WithholdsPublications keeps complete changes pending.
 	WithholdsPublications bool
 	// ExplainMissingValidation, unless nil, returns why the leader's checks do not yet allow a version's decision, or "".

@@ -1,0 +1,30 @@
+# A recovery or a fill published chunks that no worker had
+
+**Found by** independent testers (models) of the issues on record, and of eased tests.
+
+**Symptom.** After a backup had filled a new cluster, a ready gateway listed a chunk without a replica, and gave `chunk_unavailable` for one download. A recovery did the same with a decided correction whose holders had lost their disks.
+
+**Cause.** The first snapshot waited only for inventories, and the planner assigned no download before it.
+
+**Fix.** After the last inventory, the leader gives the planner each chunk that the first snapshot may show for the first time: the decided changes below their floor, and after an accepted loss every chunk without a holder. The snapshot waits for their floors. Gateways keep their former snapshot meanwhile. `Apply` is unchanged.
+
+A chunk that was visible up to the recovery is not awaited. Its reads fail either way, and the wait would only use up the leases.
+
+**Cost.** A fill returns only after those downloads, and changes and starting gateways wait with it. The leases of running gateways, which serve the discarded history, can end meanwhile. `chunksched recover` ends the wait.
+
+## What remains, and why
+
+If such a chunk cannot be downloaded, it is published as unavailable: at once if its object is missing or no disk has space, and otherwise after a quarter of `grace_window`, which a fill counts from the last progress.
+
+No rule does better. Take the last message that the former leader needs before a gateway shows a correction, be it the answer to a write of the decision, of a second record, or a worker's confirmation. In one history it arrives, and one gateway shows the correction and is then cut off. In the other it is lost. The archive and all other nodes are equal in both, so a recovery acts alike. If no copy can be had, its first snapshot can:
+
+| choice | broken promise |
+| --- | --- |
+| show the former version | that gateway's readers go back to replaced rows |
+| omit the chunk | answers are silently partial |
+| never come | one lost chunk ends every lease, and all queries of all datasets |
+| list the correction without a holder | its reads fail explicitly, as after the crash of all replicas of any visible chunk |
+
+The last is the state of the first history without any recovery. Archiving the publication before its announcement only moves that last message. A fill has no former version to show.
+
+**Tests.** `TestFillPublishesNoChunkWithoutAHolder`, `TestFillWaitsForTheFloorOfAChunkThatItDownloads`, `TestFillWaitsForDownloadsWhileTheyProgress`, `TestRecoveryDownloadsADecidedCorrectionBeforeItsFirstSnapshot`, `TestLostCorrectionDelaysARecoveryByAQuarterOfTheLeases`, `TestAdministratorEndsTheWaitForDownloads`, `TestEmptySchedulersDoNotPassForTheLostCluster`. `TestRecoveryPublishesNoCorrectionWithoutAHolder` shows what remains.
