@@ -13,6 +13,7 @@ const (
 	omitArchivedRoster
 	omitUnarchivedRoster
 	omitSingleRosterUpdate
+	omitArchivedRosterAfterHandover
 	omitRequestStartTime
 )
 
@@ -48,6 +49,8 @@ type fenceState struct {
 
 	// These hold the workers that know the new epoch, and those that have sent their inventories.
 	informed, reported workerSet
+	// handedOver holds the workers whose disks name the unarchived roster. No recovery counts them.
+	handedOver workerSet
 
 	isWaiting   bool
 	waitedTicks uint8
@@ -97,6 +100,10 @@ func (m fenceModel) visitSuccessors(current fenceState, visit func(string, fence
 	step("the roster is archived", !current.isSealed, func(s *fenceState) { s.archivedRoster = s.roster })
 	step("the leader learns that the roster is archived", current.archivedRoster == current.roster, func(s *fenceState) { s.previousRoster = s.roster })
 
+	canHandOver := m.omission == omitArchivedRosterAfterHandover && current.roster != current.previousRoster
+	isHandedOver := canHandOver && current.handedOver.isMajorityOf(current.previousRoster)
+	step("the leader gives up the archived roster", isHandedOver, func(s *fenceState) { s.previousRoster = s.roster })
+
 	step("a recovery seals the archive", true, func(s *fenceState) { s.isSealed = true })
 	hasMajority := current.reported.isMajorityOf(current.archivedRoster) || current.archivedRoster == 0 || m.omission == omitWorkerMajority
 	step("the recovery has its majority", current.isSealed && hasMajority, func(s *fenceState) { s.isWaiting = true })
@@ -105,7 +112,9 @@ func (m fenceModel) visitSuccessors(current fenceState, visit func(string, fence
 		name, bit := fmt.Sprint("worker ", worker), workerSet(1<<worker)
 		isInformed := current.informed&bit != 0
 		step(name+" reports to the leader", !isInformed, func(s *fenceState) { s.reportAges[worker] = 0 })
-		step(name+" learns the epoch, and sends its inventory", current.isSealed, func(s *fenceState) { s.informed, s.reported = s.informed|bit, s.reported|bit })
+		step(name+" learns the epoch, and sends its inventory", current.isSealed && current.handedOver&bit == 0, func(s *fenceState) { s.informed, s.reported = s.informed|bit, s.reported|bit })
+		step(name+" stores the unarchived roster", canHandOver && !isInformed, func(s *fenceState) { s.handedOver |= bit })
+		step(name+" returns with an old disk", current.handedOver&bit != 0, func(s *fenceState) { s.handedOver &^= bit })
 		step(name+" restarts", m.omission == omitStoredEpoch, func(s *fenceState) { s.informed &^= bit })
 	}
 }

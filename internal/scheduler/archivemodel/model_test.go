@@ -18,6 +18,8 @@ func checkFence(omitted omission) result { return fenceModel{omitted}.checkState
 
 func checkCommittee(omitted omission) result { return committeeModel{omitted}.checkStates() }
 
+func checkExtension(omitted omission) result { return extensionModel{0b011, omitted}.checkStates() }
+
 func TestProtocolIsSafe(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -30,6 +32,8 @@ func TestProtocolIsSafe(t *testing.T) {
 		{"segments", checkSegments, 0, "history 2 publishes the change"},
 		{"fence", checkFence, 0, "the recovery has its majority"},
 		{"committee", checkCommittee, 0, "worker 2 votes"},
+		{"extended leases of two workers", checkExtension, 0, "worker 1 votes"},
+		{"extended leases of three workers", func(omission) result { return extensionModel{committee: 0b111}.checkStates() }, 0, "worker 2 votes"},
 		// The check for a later segment subsumes these two rules.
 		{"no check of the predecessor, and seals are collected", checkSegments, omitPredecessorRules, "history 2 publishes the change"},
 	} {
@@ -71,6 +75,7 @@ func TestEachPartOfTheProtocolIsNecessary(t *testing.T) {
 		{"count the archived roster", checkFence, omitArchivedRoster, formerLeaderPublishes},
 		{"count the unarchived roster", checkFence, omitUnarchivedRoster, formerLeaderPublishes},
 		{"archive one roster before the next", checkFence, omitSingleRosterUpdate, formerLeaderPublishes},
+		{"count the archived roster, even once most of it has stored its successor", checkFence, omitArchivedRosterAfterHandover, formerLeaderPublishes},
 		{"date a read by its start", checkFence, omitRequestStartTime, formerLeaderPublishes},
 		{"publish after a majority of the committee", checkCommittee, omitWitnessQuorum, rewoundLeaderAcknowledges},
 		{"catch up before a vote", checkCommittee, omitCatchUp, rewoundLeaderAcknowledges},
@@ -80,6 +85,14 @@ func TestEachPartOfTheProtocolIsNecessary(t *testing.T) {
 		{"compare the record's digest", checkCommittee, omitDigest, rewoundLeaderAcknowledges},
 		{"keep a position during its lease", checkCommittee, omitPositionGuard, rewoundLeaderAcknowledges},
 		{"count only votes that follow the report", checkCommittee, omitChallenge, rewoundLeaderAcknowledges},
+		{"publish after half of the extended leases", checkExtension, omitExtensionQuorum, rewoundLeaderAcknowledges},
+		{"count extended votes only from a majority", checkExtension, omitExtensionMajority, rewoundLeaderAcknowledges},
+		{"believe the end of an extended lease only after a later barrier", checkExtension, omitLaterChallenge, rewoundLeaderAcknowledges},
+		{"commit the expiry of extended leases", checkExtension, omitCommittedExpiry, rewoundLeaderAcknowledges},
+		{"write the mark before the report", checkExtension, omitMarkBeforeReport, rewoundLeaderAcknowledges},
+		{"keep the mark in memory, and not on the disk", checkExtension, omitVolatileMark, rewoundLeaderAcknowledges},
+		{"keep a position during its extended lease", checkExtension, omitExtensionGuard, rewoundLeaderAcknowledges},
+		{"date an extended lease by its report", checkExtension, omitExtensionReportTime, rewoundLeaderAcknowledges},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
