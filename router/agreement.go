@@ -341,18 +341,18 @@ func (s *agreementStream) startVoter() bool {
 }
 
 func (s *agreementStream) runVoter(target readTarget) {
-	stream, err := s.query.openStream(s.ctx, s.chunk, target)
+	stream, err := s.query.openEngineStream(s.ctx, s.chunk, target)
 	if err != nil {
 		s.submitVote(vote{operator: target.operator, err: err})
 		return
 	}
 	defer stream.closeStream()
-	next, digest := vote{operator: target.operator, contentType: stream.transfer.attempt.response.ContentType, proceed: make(chan struct{}, 1)}, sha256.New()
+	next, digest := vote{operator: target.operator, contentType: stream.contentType, proceed: make(chan struct{}, 1)}, sha256.New()
 	fmt.Fprintln(digest, next.contentType)
 	for {
 		next.data, next.err = io.ReadAll(io.LimitReader(stream, agreementBlockSize))
 		digest.Write(next.data)
-		next.worker, next.previous = stream.latestWorker, next.id
+		next.worker, next.previous = stream.accepted.worker, next.id
 		next.id = blockID{number: next.id.number + 1, digest: [sha256.Size]byte(digest.Sum(nil)), isLast: len(next.data) < agreementBlockSize}
 		mustProceed := s.submitVote(next)
 		if !mustProceed {

@@ -36,6 +36,8 @@ type attempt struct {
 	isShort bool
 	// isDetour is that of workerclient.Target.
 	isDetour bool
+	// onStalledPath, which must not block, is called instead of an abort while the worker answers only through other nodes.
+	onStalledPath func(*Worker)
 	// run is nil while the attempt is on the stream's goroutine, to which it and cancelled belong.
 	run       *backgroundRun
 	cancelled bool

@@ -91,11 +91,7 @@ func (b *backgroundRun) finishExchange(err error) {
 		ctx, cancel := context.WithCancel(b.ctx)
 		defer cancel()
 		a.connection.AbortOnCancel(ctx)
-		abort := cancel
-		if a.isEngineRequest() {
-			abort = nil
-		}
-		err = b.router.runWatched(a, abort, func() error { return a.receiveResponse(awaitHeader) })
+		err = b.router.runWatched(a, cancel, func() error { return a.receiveResponse(awaitHeader) })
 	}
 	switch {
 	case errors.Is(err, errStalledPath):

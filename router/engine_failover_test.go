@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,7 +83,12 @@ func TestEngineRequestOutlastsATemporaryLinkFault(t *testing.T) {
 				// The fault outlasts a path check.
 				time.AfterFunc(3*silenceTimeout+2*time.Second, linkMutex.Unlock)
 			})
+			var requestCount atomic.Int64
 			cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
+				if requestCount.Add(1) > 1 {
+					// Only the first request can deliver the answer.
+					return fakecluster.Fault{Delay: time.Hour}
+				}
 				if !isAnswerStarted {
 					startLinkFault()
 				}
@@ -97,7 +103,7 @@ func TestEngineRequestOutlastsATemporaryLinkFault(t *testing.T) {
 			remainder, err := readAll(reader, nil)
 			require.NoError(t, err)
 			assert.True(t, bytes.Equal(expectedEngineAnswer, append(firstByte, remainder...)), "the answer is wrong")
-			assert.EqualValues(t, 1, cluster.Workers[0].ReadCount.Load())
+			assert.LessOrEqual(t, requestCount.Load(), int64(2), "requests, of which one is the detour")
 		})
 	}
 }

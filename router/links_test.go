@@ -17,7 +17,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -134,7 +133,6 @@ func TestLinkThatDropsLargePacketsGetsADetour(t *testing.T) {
 var detourSettings = map[string]string{"heartbeat_interval": "500ms", "max_query_duration": "10s"}
 
 func TestEngineQueryOnALinkThatDropsLargePacketsGetsADetour(t *testing.T) {
-	testenv.ExpectFailure(t, "the engine query has taken no detour")
 	for _, requireAgreement := range []bool{false, true} {
 		t.Run(fmt.Sprint("agreement=", requireAgreement), func(t *testing.T) {
 			r := startRouter(t, detourSettings, router.Config{})
@@ -147,7 +145,6 @@ func TestEngineQueryOnALinkThatDropsLargePacketsGetsADetour(t *testing.T) {
 }
 
 func TestRunningEngineQueryNoticesAFailedLink(t *testing.T) {
-	testenv.ExpectFailure(t, "the engine query has taken no detour")
 	for name, fault := range map[string]fakecluster.Fault{"before the answer": {Delay: time.Hour}, "within the answer": {BreakAfter: 50000, Stall: true}} {
 		t.Run(name, func(t *testing.T) {
 			r := startRouter(t, detourSettings, router.Config{})

@@ -74,8 +74,8 @@ type EngineRequest struct {
 // OpenEngine opens the answer of a worker's engine for the keys [from, to) of a chunk.
 // That answer cannot be proven, so the Reader returns only bytes that the engines of two operators have
 // sent, and otherwise fails with ErrNoAgreement. The request may run on several replicas, so it must have
-// no side effects. With SkipAgreement, the read fails over only before its first byte: if the
-// answer breaks later, Read fails with ErrEngineFailed. For a chunk that is in parts, it first waits for the whole copies that it needs.
+// no side effects. With SkipAgreement, an answer that breaks or stalls continues on a replica that repeats
+// its bytes, and otherwise Read fails with ErrEngineFailed. For a chunk that is in parts, it first waits for the whole copies that it needs.
 func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
 	if err := q.checkKeyRange(chunk, from, to); err != nil {
 		return nil, err
@@ -87,19 +87,11 @@ func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, re
 	if !request.SkipAgreement {
 		return q.openAgreement(ctx, chunk, target)
 	}
-	for {
-		askedCount := 0
-		if len(chunk.Replicas) == 0 {
-			askedCount = countOperators(q.rankReplicas(chunk))
-		}
-		stream, err := q.openStream(ctx, chunk, target)
-		if err == nil {
-			return &Reader{stream: stream, size: -1, contentType: stream.transfer.attempt.response.ContentType}, nil
-		}
-		if err := q.awaitFurtherOperator(ctx, chunk, askedCount, err); err != nil {
-			return nil, err
-		}
+	stream, err := q.openEngineStream(ctx, chunk, target)
+	if err != nil {
+		return nil, err
 	}
+	return &Reader{stream: stream, size: -1, contentType: stream.contentType}, nil
 }
 
 func (q *Query) checkKeyRange(chunk *Chunk, from, to int64) error {

@@ -68,7 +68,7 @@ func (r *Router) probeThroughForwarders(worker *Worker) bool {
 
 // runWatched runs wait, and meanwhile checks the path of the attempt after each silence timeout. If that path
 // is stalled, it calls abort, which must interrupt wait, and returns errStalledPath. A nil receiver checks nothing.
-// abort is nil for an engine's request: the link may recover, and only that connection can deliver the computed answer.
+// An engine's request has onStalledPath instead: the link may recover, and only that connection can deliver the computed answer.
 func (r *Router) runWatched(started *attempt, abort func(), wait func() error) error {
 	if r == nil {
 		return wait()
@@ -90,11 +90,14 @@ func (r *Router) runWatched(started *attempt, abort func(), wait func() error) e
 		defer mutex.Unlock()
 		switch {
 		case hasEnded:
-		case check.isStalled && !isForwarded && abort != nil:
+		case !check.isStalled || isForwarded:
+			timer.Reset(interval)
+		case started.onStalledPath != nil:
+			started.onStalledPath(worker)
+			timer.Reset(interval)
+		default:
 			hasAborted = true
 			abort()
-		default:
-			timer.Reset(interval)
 		}
 	})
 	mutex.Unlock()

@@ -5,7 +5,7 @@ import (
 	"io/fs"
 )
 
-// answerStream is a replicaStream or an agreementStream.
+// answerStream is a replicaStream, an engineStream or an agreementStream.
 type answerStream interface {
 	io.Reader
 	getWorkerName() string

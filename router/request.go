@@ -30,6 +30,10 @@ type readTarget struct {
 	// These belong to kindEngine. An operator other than "" limits the replicas.
 	engine   *EngineRequest
 	operator string
+	// isEligible, if not nil, limits them too.
+	isEligible func(*Worker) bool
+	// onStalledPath is that of the attempts.
+	onStalledPath func(*Worker)
 }
 
 // getResumeOffset exceeds s.offset only during findReplacement.
@@ -54,7 +58,7 @@ func (s *replicaStream) isShort() bool {
 func (s *replicaStream) newAttempt(index int, worker *Worker) *attempt {
 	// A frame delivers all bytes or none, so a worker that was too slow for one gets a stream, which can be resumed.
 	wasTooSlow := slices.ContainsFunc(s.attempts, func(earlier *attempt) bool { return earlier.cancelled && earlier.worker.Name == worker.Name })
-	a := &attempt{worker: worker, index: index, isShort: s.isShort() && !wasTooSlow}
+	a := &attempt{worker: worker, index: index, isShort: s.isShort() && !wasTooSlow, onStalledPath: s.target.onStalledPath}
 	switch s.target.kind {
 	case kindBytes:
 		a.proof = workerapi.ProofRequest{Kind: workerapi.BytesProof, Version: s.chunk.Version, From: s.target.from + s.getResumeOffset(), To: s.target.to}

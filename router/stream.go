@@ -11,6 +11,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 )
 
 // replicaStream reads an answer from one replica at a time.
@@ -50,7 +51,7 @@ func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget)
 	request := q.newReadRequest(s.chunk)
 	request.IsAnswerStarted = &q.isAnswerStarted
 	if s.target.kind == kindEngine {
-		request.Engine, request.Operator = true, s.target.operator
+		request.Engine, request.Operator, request.IsEligible = true, s.target.operator, s.target.isEligible
 		request.HasRefused = func(worker *Worker) bool { return !errors.Is(s.failures[worker.Name].cause, ErrEngineFailed) }
 	}
 	if q.router.pool.IsDialBudgetLow() {
@@ -62,6 +63,14 @@ func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget)
 }
 
 func (s *replicaStream) getWorkerName() string { return s.workerName }
+
+// getConnection returns that of an engine's transfer, or nil after its end.
+func (s *replicaStream) getConnection() (connection *workerclient.Connection) {
+	if s.transfer.attempt != nil {
+		connection, _ = s.transfer.attempt.connection.(*workerclient.Connection)
+	}
+	return connection
+}
 
 func (s *replicaStream) closeStream() {
 	s.transfer.release()
@@ -105,7 +114,7 @@ func (s *replicaStream) resumeAnswer(err error) {
 		return
 	}
 	if s.target.kind == kindEngine && s.offset > 0 {
-		// Another engine need not repeat the bytes so far.
+		// Another engine need not repeat the bytes so far, so the engineStream decides.
 		s.err = fmt.Errorf("%w: version %d: worker %s: the answer broke at offset %d: %s", ErrEngineFailed, s.chunk.Version, worker.Name, s.offset, err.Error())
 		return
 	}

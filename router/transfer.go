@@ -200,7 +200,7 @@ func (b *responseBody) awaitBytes(buffer []byte) (byteCount int, err error) {
 			deadline, buffer = min(deadline, startedAt+timeout), buffer[:1]
 		}
 		connection.SetDeadline(router.startedAt.Add(deadline))
-		err = router.runWatched(b.attempt, nil, func() (err error) {
+		err = router.runWatched(b.attempt, connection.Abort, func() (err error) {
 			byteCount, err = connection.Read(buffer)
 			return err
 		})

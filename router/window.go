@@ -101,7 +101,7 @@ func tryReserveReadAhead(byteCount, heldBytes int64) bool {
 // estimateUnreadMemory returns the memory of a Reader before its first Read.
 func estimateUnreadMemory(chunk *Chunk, isEngine bool) int64 {
 	if isEngine {
-		return agreementQuorum * (streamOverheadBytes + unreadStreamBytes + agreementBlockSize)
+		return agreementQuorum * (streamOverheadBytes + unreadStreamBytes + agreementBlockSize + engineBufferSize)
 	}
 	return streamOverheadBytes + min(chunk.Size, unreadStreamBytes)
 }

@@ -143,7 +143,7 @@ func (r *Read) addCandidates(source *snapshot.Snapshot, chunk *snapshot.Chunk) {
 
 // addCandidate adds the worker if it may serve the read. If a candidate has its name, it returns that one instead.
 func (r *Read) addCandidate(worker *snapshot.Worker) (existing *candidate) {
-	if r.request.Operator != "" && worker.Operator != r.request.Operator {
+	if r.request.Operator != "" && worker.Operator != r.request.Operator || r.request.IsEligible != nil && !r.request.IsEligible(worker) {
 		return nil
 	}
 	if index := slices.IndexFunc(r.candidates, func(entry candidate) bool { return entry.worker.Name == worker.Name }); index >= 0 {

@@ -91,6 +91,8 @@ type ReadRequest struct {
 	IsAnswerStarted *atomic.Bool
 	// Operator, if not empty, limits the read to the workers of that operator.
 	Operator string
+	// IsEligible, if not nil, limits it further.
+	IsEligible func(*snapshot.Worker) bool
 	// HasRefused, if not nil, selects the replicas whose outcome Missing was not a failure of their engine.
 	HasRefused func(*snapshot.Worker) bool
 	// IsConnected, if not nil, makes the read prefer the replicas that need no handshake.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
@@ -28,7 +29,7 @@ const (
 var codecs = sync.Pool{New: func() any { return new(httpcodec.Codec) }}
 
 // Connection carries one request at a time: Send, AwaitHeader, ReadResponse,
-// Read and Release, in that order. Only Abort may be called concurrently.
+// Read and Release, in that order. Only Abort and GetReceivedCount may be called concurrently.
 type Connection struct {
 	// IsForwarded is for the dial function to set, if another node has dialed the worker.
 	IsForwarded bool
@@ -61,17 +62,17 @@ type Connection struct {
 // countingSocket counts the bytes that crypto/tls has read.
 type countingSocket struct {
 	*socket.Conn
-	receivedCount int64
+	receivedCount atomic.Int64
 }
 
 func (s *countingSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	s.receivedCount += int64(count)
+	s.receivedCount.Add(int64(count))
 	return count, err
 }
 
 // GetReceivedCount returns the number of bytes from the socket, including those of an incomplete TLS record.
-func (c *Connection) GetReceivedCount() int64 { return c.socket.receivedCount }
+func (c *Connection) GetReceivedCount() int64 { return c.socket.receivedCount.Load() }
 
 // Handshake takes ownership of a connection from package workerdial.
 func Handshake(ctx context.Context, plain net.Conn, target Target, config *tls.Config) (*Connection, error) {
