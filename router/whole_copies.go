@@ -11,7 +11,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file finds whole copies of a chunk in parts, for the readers that need a whole file. The schedulers name
@@ -31,9 +30,8 @@ func (q *Query) AwaitWholeCopies(ctx context.Context, chunks iter.Seq[*Chunk]) e
 
 // AwaitEngines is like AwaitWholeCopies, but waits only for the copies that request needs.
 func (q *Query) AwaitEngines(ctx context.Context, chunks iter.Seq[*Chunk], request EngineRequest) error {
-	chunkCount := 0
 	for chunk := range chunks {
-		if chunkCount++; q.snapshot.Parts(chunk) == nil {
+		if q.snapshot.Parts(chunk) == nil {
 			continue
 		}
 		if err := q.checkChunk(chunk); err != nil {
@@ -42,39 +40,11 @@ func (q *Query) AwaitEngines(ctx context.Context, chunks iter.Seq[*Chunk], reque
 		if err := q.awaitWholeCopies(ctx, chunk, request.countOperators()); err != nil {
 			return err
 		}
-		if chunkCount > 1 {
-			if err := q.awaitSpareCopies(ctx, chunk); err != nil {
-				return err
-			}
-		}
 		if len(q.rankReplicas(chunk)) == 0 {
 			return fmt.Errorf("%w: version %d was replaced before it had a whole copy", ErrUnavailable, chunk.Version)
 		}
 	}
 	return nil
-}
-
-// awaitSpareCopies is for a chunk that is read after the query's first byte, when a failed engine can no longer restart
-// it. It waits for the floor for up to repair_delay, and only while an alive worker is building a further copy.
-func (q *Query) awaitSpareCopies(ctx context.Context, chunk *Chunk) error {
-	floor := int(q.snapshot.Dataset(chunk.Dataset()).Replicas)
-	limitCtx, cancel := context.WithTimeout(ctx, min(q.snapshot.Settings().RepairDelay, time.Until(q.Deadline())/2))
-	defer cancel()
-	for limitCtx.Err() == nil {
-		newest := q.router.selector.Snapshot()
-		if hasWholeCopies(newest, chunk) || countOperators(q.rankReplicas(chunk)) >= floor {
-			break
-		}
-		if isReplaced(newest, chunk) && q.restart.trySettle(stateRestarting) {
-			return errJoinCancelled
-		}
-		_, incomplete := q.router.selector.ListJoiners(chunk.Version)
-		if !slices.ContainsFunc(incomplete, func(worker *Worker) bool { return worker.Liveness == pb.Liveness_LIVENESS_ALIVE }) {
-			break
-		}
-		q.router.pollJoin(limitCtx, newest)
-	}
-	return ctx.Err()
 }
 
 // pollJoin returns after the next snapshot, or one interval of the test reads.
@@ -108,7 +78,7 @@ func (q *Query) awaitWholeCopies(ctx context.Context, chunk *Chunk, operatorCoun
 	timeout := fmt.Errorf("%w while it waited for whole copies of version %d", ErrQueryTimeout, chunk.Version)
 	ctx, cancel := context.WithDeadlineCause(ctx, q.Deadline(), timeout)
 	defer cancel()
-	for ctx.Err() == nil {
+	for startedAt := time.Now(); ctx.Err() == nil; {
 		newest := q.router.selector.Snapshot()
 		if hasWholeCopies(newest, chunk) {
 			return nil
@@ -122,7 +92,11 @@ func (q *Query) awaitWholeCopies(ctx context.Context, chunk *Chunk, operatorCoun
 			if q.restart.trySettle(stateRestarting) {
 				return errJoinCancelled
 			}
-			return nil
+			if newest.Version(chunk.Version) == nil || time.Since(startedAt) >= newest.Settings().RepairDelay {
+				return nil
+			}
+			// The leader then resumes the join, up to the floor.
+			q.router.selector.RecordUnservedVersion(chunk.Version, q.router.getTime())
 		}
 		q.router.pollJoin(ctx, newest)
 	}
@@ -141,7 +115,8 @@ func (q *Query) awaitFurtherOperator(ctx context.Context, chunk *Chunk, askedCou
 		return cause
 	}
 	_, incomplete := q.router.selector.ListJoiners(chunk.Version)
-	if countOperators(slices.Concat(q.rankReplicas(chunk), incomplete)) <= askedCount {
+	canResumeJoin := isReplaced(q.router.selector.Snapshot(), chunk) && askedCount < int(q.snapshot.Dataset(chunk.Dataset()).Replicas)
+	if !canResumeJoin && countOperators(slices.Concat(q.rankReplicas(chunk), incomplete)) <= askedCount {
 		return cause
 	}
 	err := q.awaitWholeCopies(ctx, chunk, askedCount+1)
@@ -167,7 +142,7 @@ func (r *Router) watchJoin(chunk *Chunk) {
 		for {
 			newest := r.selector.Snapshot()
 			complete, incomplete := r.selector.ListJoiners(chunk.Version)
-			if len(complete)+len(incomplete) == 0 || hasWholeCopies(newest, chunk) || isReplaced(newest, chunk) {
+			if len(complete)+len(incomplete) == 0 || hasWholeCopies(newest, chunk) {
 				return
 			}
 			for _, worker := range incomplete {

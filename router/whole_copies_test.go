@@ -167,15 +167,3 @@ func TestEngineQueryRestartsIfTheCopiesOfAReplacedVersionCannotAgree(t *testing.
 	}))
 	assert.Equal(t, fmt.Sprintln(r.cluster.Snapshot().LastVersion(), partsStart, partsEnd, ""), answer)
 }
-
-func TestQueryOfSeveralChunksRestartsIfALaterOneLosesItsSpareCopy(t *testing.T) {
-	r, query, _ := pinParts(t)
-	startJoin(r, func(int) fakecluster.Fault { return fakecluster.Fault{} }).Store(2)
-	time.AfterFunc(time.Second, func() { r.cluster.ReplaceJoiningChunk(wholeVersion, 1, 2) })
-	var awaitedVersion uint64
-	require.NoError(t, query.RunWithRestart(t.Context(), func(query *router.Query) error {
-		awaitedVersion = query.Snapshot().Lookup(fakecluster.Dataset, partsStart).Version
-		return query.AwaitWholeCopies(t.Context(), query.Snapshot().Chunks(fakecluster.Dataset, 0, partsEnd))
-	}))
-	assert.Greater(t, awaitedVersion, uint64(wholeVersion))
-}

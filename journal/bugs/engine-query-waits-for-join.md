@@ -14,12 +14,12 @@
 
 **A first attempt** let the change wait only for two copies, and without a timeout. An independent tester (a model) broke it three times. The change cancelled the third copy, so one crash aborted a started answer. A copy on a worker without an engine counted, and the query got `no_agreement` instead of a restart. And workers of v0.4.0 pause a join, so a revert never ended during `pause downloads`. `TestStalledJoinDelaysADeletionOnlyWithinALimit` and `TestEngineQueryRestartsIfTheCopiesOfAReplacedVersionCannotAgree` cover those.
 
-The history of parts then failed once, probably because a query had started on two copies of a later chunk, one engine broke, and a correction cancelled the third copy. So before its first byte, a query waits for the spare copies of its later chunks, within a limit (`TestQueryOfSeveralChunksRestartsIfALaterOneLosesItsSpareCopy`). A long answer of its first chunk can still fail that way.
+The history of parts then failed once, probably because a query had started on two copies of a later chunk, one engine broke, and a correction cancelled the third copy. A wait for the spare copies of later chunks narrowed that. [Its replacement](join-is-unassigned-or-cancelled.md) resumes the join.
 
 **Rejected.** Never splitting a chunk in a fleet with an engine is simpler. But one volunteer's engine would then slow every large correction sevenfold, and `--parts=true` would mean nothing.
 
 **Cost.** In a fleet with an engine, a second correction, a revert or a deletion of a large chunk waits for the join of the first: about 36 s for 500 MB at 50 GB/h. A waiting gateway sends each joiner five test reads a second.
 
-**Remains.** If the schedulers stop between a publication and the next cycle, or a joiner fails while they are down, nobody assigns the missing copy. A join still needs its floor of operators to end, so with fewer the parts stay on disk.
+**Remains.** A join still needs its floor of operators to end, so with fewer the parts stay on disk.
 
 **Tests.** `TestEngineQueryNeedsOnlyTheWholeCopiesOfItsAgreement`, `TestEngineQueryAwaitsTheNextJoinerIfOneOfTheFirstFails`, `TestEngineQueryOutlastsAnyNumberOfCancelledJoins`, `TestGatewaysLearnOfEachJoinerWithAnEngine`, `TestRepeatedCorrectionsLeaveEachVersionWholeCopiesForEngines`, `TestJoinForEnginesEndsWhileDownloadsArePaused`. `TestEngineQueryEndsUnderContinuousCorrections` was an expected failure. Its fake scheduler replaced each version without any whole copy, which no gateway can survive. It now replaces it with its floor of copies, for which the planner waits.

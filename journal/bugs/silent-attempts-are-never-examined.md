@@ -8,8 +8,8 @@
 
 **Fix.** A request that is silent for three heartbeat intervals, or a transfer that stalls, starts a probe of its worker, whose request and answer each fill a packet. An answer shows that the worker runs. If a forwarder gets one, and the own path fails before and after that, the request is repeated through forwarders, unless it is an engine's. A forwarder closes a connection whose link has been silent for 8 s.
 
-**Failed attempt.** Engine requests were aborted and repeated in the same way. An independent tester (a model) showed that a link fault of 20 s, which TCP survives, then discarded running computations, and aborted answers that no other request could continue. An engine request now keeps its connection, so a failed link still holds it until TCP gives up. A fix must run the detour beside the silent request.
+**Failed attempt.** Engine requests were aborted and repeated in the same way. An independent tester (a model) showed that a link fault of 20 s, which TCP survives, then discarded running computations, and aborted answers that no other request could continue. An engine request now keeps its connection, and [its detour runs beside it](engine-answer-has-one-request.md).
 
 **Cost.** One probe of 4 KiB for each worker with silent requests, at most once in a heartbeat interval. Workers of earlier releases do not pad their answer, so large packets from them are not tested.
 
-**Tests.** `TestLinkThatDropsLargePacketsGetsADetour`, `TestEngineRequestOutlastsATemporaryLinkFault`, `TestPauseOfAWorkerIsNoFailedLink`, `TestForwardedConnectionEndsWithItsLink`, `TestAgreementWaitsForAWorkerThatHasOnlyLostTheSchedulers`. Expected failures: `TestRunningEngineQueryNoticesAFailedLink`, `TestEngineQueryOnALinkThatDropsLargePacketsGetsADetour`.
+**Tests.** `TestLinkThatDropsLargePacketsGetsADetour`, `TestEngineRequestOutlastsATemporaryLinkFault`, `TestPauseOfAWorkerIsNoFailedLink`, `TestForwardedConnectionEndsWithItsLink`, `TestAgreementWaitsForAWorkerThatHasOnlyLostTheSchedulers`.

@@ -1,6 +1,8 @@
 package fakecluster
 
 import (
+	"slices"
+
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -48,6 +50,14 @@ func (c *Cluster) ReplaceJoiningChunk(version uint64, workerIDs ...uint32) {
 	delta.Chunks = []*pb.RoutingChunk{replaced, c.addVersion(delta, replaced.Start, replaced.End, delta.LastVersion+1)}
 	delta.Chunks = append(delta.Chunks, c.encodeReplacedParts(version)...)
 	c.Publish(delta)
+}
+
+// AddRetiredCopy publishes a further replica of a replaced version.
+func (c *Cluster) AddRetiredCopy(version uint64, workerID uint32) {
+	current := c.Snapshot()
+	replaced := encodeChunk(current.Version(version), current.Version(version).ReplacedAt)
+	replaced.Replicas = append(slices.Clone(replaced.Replicas), workerID)
+	c.Publish(&pb.SnapshotDelta{LastVersion: current.LastVersion(), Chunks: []*pb.RoutingChunk{replaced}})
 }
 
 // encodeReplacedParts returns the parts of version as the next snapshot replaces them.

@@ -109,7 +109,7 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		r.failRead(ErrRestart)
 		return
 	}
-	r.selector.recordUnservedVersion(r.request.Chunk.Version, now)
+	r.selector.RecordUnservedVersion(r.request.Chunk.Version, now)
 	isWaiting := r.hasCandidate(candidatePending)
 	hasTimedOut := now-r.failingSince >= r.selector.Snapshot().Settings().AttemptTimeout()
 	// backoffTime already includes the wait for a scheduled round.

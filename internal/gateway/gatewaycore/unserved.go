@@ -9,9 +9,9 @@ import (
 // maxUnservedVersions bounds Selector.unservedAt, and so GatewayReport.unserved_versions.
 const maxUnservedVersions = 1024
 
-// recordUnservedVersion follows a read that has tried every replica. The leader copies a
+// RecordUnservedVersion follows a read that has tried every replica. The leader copies a
 // replaced version only if it is read, and the hot versions omit rare reads.
-func (s *Selector) recordUnservedVersion(version uint64, now time.Duration) {
+func (s *Selector) RecordUnservedVersion(version uint64, now time.Duration) {
 	chunk, limit := s.Snapshot().Version(version), maxUnservedVersions
 	if chunk == nil {
 		return

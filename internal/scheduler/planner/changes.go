@@ -329,6 +329,7 @@ func (t *changeTracker) countReadiness(task *task) {
 // publishChanges decides each ready change, and publishes it once that decision is archived.
 // One that has lost a replica in between is published when it is ready again.
 func (t *changeTracker) publishChanges() {
+	defer t.queues.sortDemands()
 	var deferred []*changeTask
 	for t.publishable.Len() > 0 && !t.Step.IsFull() && !t.Step.WithholdsPublications {
 		_, current, _ := t.publishable.PopMin()
@@ -339,6 +340,7 @@ func (t *changeTracker) publishChanges() {
 		switch {
 		case change.IsDecisionArchived(t.Step.ArchivedSequence):
 			t.proposeOnChange(current, placement.OpPublishChange, "")
+			t.enqueueJoins(change)
 		case change.IsDecided() || t.wouldCancelAwaitedJoin(change):
 			deferred = append(deferred, current)
 		default:

@@ -34,7 +34,7 @@ func (s *selector) getPricedDuration(r *request, quoted *fleet.Offer) float64 {
 	freeSeconds := r.freeSeconds
 	if quoted.IsLocal && fleet.IsExpedited(r.version.Size(), quoted.TransferSize) {
 		freeSeconds = max(freeSeconds, fleet.FreeBuildCycles*s.fleet.Model.CycleSeconds)
-		if fleet.IsJoining(r.version) {
+		if s.IsBuiltFromParts(r.version) {
 			freeSeconds = max(freeSeconds, s.Settings.RepairDelay.Seconds())
 		}
 	}

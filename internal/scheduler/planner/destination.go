@@ -222,7 +222,7 @@ func (s *selector) findCheapestOffer(r *request) fleet.Offer {
 		r.freeSeconds = 0
 	}
 	// An urgent download does not wait for origin_budget. It preempts one that has a share.
-	needsOriginShare := priority.IsUrgent(r.reason) && !r.inheritsOriginShare && !fleet.IsJoining(r.version)
+	needsOriginShare := priority.IsUrgent(r.reason) && !r.inheritsOriginShare && !s.IsBuiltFromParts(r.version)
 	matches := func(candidate *fleet.Node) bool {
 		if r.needsIdleWorker && candidate.Loads[r.reason].OwnCount > 0 {
 			return false

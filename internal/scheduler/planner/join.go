@@ -47,7 +47,31 @@ func (r *request) allowsJoinAfterDrops(candidate *fleet.Node) bool {
 
 // isAwaitedJoin reports whether engine queries of the version may be waiting for its whole copies.
 func (t *taskTable) isAwaitedJoin(version placement.Version) bool {
-	return t.State.HasEngines() && fleet.IsJoining(version)
+	return t.State.HasEngines() && t.IsBuiltFromParts(version)
+}
+
+// enqueueJoins lets the commit that publishes a change also assign the whole copies that engine
+// queries then wait for. Otherwise an outage of the schedulers before their next commit would hold those queries.
+func (t *changeTracker) enqueueJoins(change placement.Change) {
+	for _, version := range change.Adds() {
+		if task := t.tasks.byVersion[version]; task != nil && version.HasParts() && t.State.HasEngines() {
+			t.PublishedSplits = append(t.PublishedSplits, version)
+			t.queues.enqueue(task, t.tasks.getJoinReason(version))
+		}
+	}
+}
+
+// getResumedJoinDeficit applies to a replaced version in parts. Its successor has cancelled its join,
+// but an engine query that has sent bytes cannot restart, and reports the version if its whole copies fail.
+func (t *taskTable) getResumedJoinDeficit(version placement.Version, c *replicaSummary, incoming []placement.Worker) pb.Reason {
+	_, isUnserved := t.reads.unservedAt[version.ID()]
+	// A download, which an earlier leader may have ordered, outlasts the report.
+	isNeeded := isUnserved || version.CountEligible(placement.Assigned) > 0
+	holders := slices.DeleteFunc(slices.Clone(c.holders), func(worker placement.Worker) bool { return !worker.IsEligible() })
+	if isNeeded && len(listOperators(holders, incoming)) < version.Floor() {
+		return t.getJoinReason(version)
+	}
+	return priority.None
 }
 
 // wouldCancelAwaitedJoin reports whether the change must wait for the whole copies of what it removes. Otherwise, under

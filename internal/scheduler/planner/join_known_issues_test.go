@@ -12,7 +12,6 @@ import (
 
 // If the schedulers stop after that commit, engine queries have no copy to wait for.
 func TestCommitThatPublishesPartsAssignsTheirJoin(t *testing.T) {
-	testenv.ExpectFailure(t, "no worker is joining")
 	_, version := newEngineHarness(t)
 	require.NotEmpty(t, listWorkers(version, placement.Assigned), "no worker is joining")
 }

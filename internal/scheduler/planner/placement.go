@@ -57,7 +57,7 @@ func (d *dispatcher) placeReplica(task *task, c *replicaSummary, r *request) dem
 	case selected.Node.ExceedsStallLimit(r.version, r.reason):
 		return d.blockDemand(task)
 	}
-	if fleet.IsJoining(task.version) {
+	if d.IsBuiltFromParts(task.version) {
 		task.lacksJoinCapacity, selected.PrefersOrigin = false, !selected.IsLocal && d.selector.shouldJoinFromOrigin(task)
 		d.assign(task, r.reason, &selected, nil)
 		c.incoming = append(c.incoming, selected.Node.Worker)
@@ -160,7 +160,7 @@ func (d *dispatcher) handleNoSpace(task *task, c *replicaSummary, r *request) {
 	d.tasks.backOff(task, reason+d.fleet.DescribeUnusableWorkers())
 	task.lacksJoinCapacity = fleet.IsJoining(task.version) && !d.fleet.ContainsNode(d.fleet.Usable, r.allowsJoinAfterDrops)
 	// A change does not wait for the replacement of a draining holder.
-	if task.change != nil && !r.isExtra && !r.hasFloorWithDraining {
+	if task.change != nil && !r.isExtra && !r.hasFloorWithDraining && !d.IsBuiltFromParts(task.version) {
 		if parent := d.tasks.findParentTask(task.version); parent != nil {
 			d.tasks.abandonParts(parent)
 		} else {

@@ -202,7 +202,7 @@ func (p *Planner) ResumeTimers(timers *pb.LeaderTimers) {
 func (p *Planner) Plan(step *Step) {
 	p.Step, p.Now, p.Settings = step, step.Now, p.State.Settings()
 	p.StepCount++
-	p.VisitsLeft, p.splitter.lateTasks = maxVisitsPerStep, nil
+	p.VisitsLeft, p.splitter.lateTasks, p.PublishedSplits = maxVisitsPerStep, nil, nil
 	freeBytes := p.fleet.Operators.TotalFree
 	p.fleet.Refresh(p.changes.getPendingWork())
 	if p.fleet.Operators.TotalFree > freeBytes {

@@ -119,13 +119,16 @@ func listOperators(groups ...[]placement.Worker) []string {
 // getDeficit returns the most urgent reason to add a replica if the given downloads finish.
 func (t *taskTable) getDeficit(task *task, c *replicaSummary, incoming []placement.Worker) pb.Reason {
 	version := task.version
+	if version.Phase() == catalog.Replaced && version.HasParts() {
+		return t.getResumedJoinDeficit(version, c, incoming)
+	}
 	if version.Phase() == catalog.Replaced {
 		return t.getReplacedDeficit(version, c.aliveCount+len(incoming))
 	}
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
 	lacksOperators := len(listOperators(c.holders, incoming)) < floor
 	if version.HasParts() {
-		if fleet.IsJoining(version) && (count < getTarget(version) || lacksOperators) {
+		if t.IsBuiltFromParts(version) && (count < getTarget(version) || lacksOperators) {
 			return t.getJoinReason(version)
 		}
 		return priority.None

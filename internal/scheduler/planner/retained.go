@@ -17,9 +17,9 @@ func isRetained(version placement.Version, replica placement.Replica) bool {
 	return replica.State() == placement.Retired && (version.Phase() == catalog.Replaced || version.Phase() == catalog.Visible && replica.Worker().IsDraining())
 }
 
-// isRepairable reports whether the version is a replaced one that can get a copy. If it is read through its parts, those do.
+// isRepairable reports whether the version is a replaced one that can get a copy. If it is read through its parts, only engines need one.
 func (t *taskTable) isRepairable(version placement.Version) bool {
-	return version.Phase() == catalog.Replaced && version.GetWhole().Object() != catalog.ObjectWrong && !version.HasParts()
+	return version.Phase() == catalog.Replaced && version.GetWhole().Object() != catalog.ObjectWrong && (!version.HasParts() || t.State.HasEngines())
 }
 
 // getReplacedDeficit leaves an unread version without a copy, because that copy would
@@ -39,7 +39,8 @@ func (t *taskTable) getReplacedDeficit(version placement.Version, copyCount int)
 
 func (h *hotReplicas) reviewReadReplacedVersions() {
 	for _, id := range h.reads.updateReplacedIDs() {
-		if version := h.State.Version(id); version.CountEligible(placement.Retired) == 0 {
+		_, isUnserved := h.reads.unservedAt[id]
+		if version := h.State.Version(id); version.CountEligible(placement.Retired) == 0 || isUnserved && version.HasParts() {
 			h.tasks.MarkVersion(version)
 		}
 	}

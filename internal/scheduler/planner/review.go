@@ -228,6 +228,10 @@ func isSurplusHolder(version placement.Version, c *replicaSummary, worker placem
 // preference also to downloads that are under way. It uses the workers whose Draining equals isDraining.
 func (v *reviewer) reuseRetiredCopies(task *task, c *replicaSummary, isDraining bool) {
 	version := task.version
+	if version.Phase() == catalog.Replaced && version.HasParts() {
+		// Gateways already route to those copies.
+		return
+	}
 	for replica := range version.Replicas() {
 		worker := replica.Worker()
 		if replica.State() != placement.Retired || worker.IsDraining() != isDraining || !worker.IsEligible() || v.fleet.Overdue[worker] {

@@ -170,7 +170,7 @@ func (f *Fleet) addDownload(version placement.Version, reason pb.Reason, accepte
 		Version: version, size: version.Size(), Destination: current, Reason: reason, firstReason: reason, number: f.State.Number() + 1,
 		AssignedAt: f.Now, ComparedAt: f.Now, IsLocal: accepted.IsLocal, TransferSize: accepted.TransferSize,
 		hasBriefSize: f.hasBriefSize(current, version),
-		isPart:       version.IsPart(), isJoin: IsJoining(version) && !accepted.IsLocal && !accepted.PrefersOrigin,
+		isPart:       version.IsPart(), isJoin: f.IsBuiltFromParts(version) && !accepted.IsLocal && !accepted.PrefersOrigin,
 	}
 	if replica := version.FindReplica(current.Worker); !replica.IsZero() {
 		entry.number = replica.Since()

@@ -2,9 +2,11 @@
 package planning
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
@@ -18,6 +20,13 @@ type Context struct {
 	StepCount uint64
 	// VisitsLeft counts down the workers that the current step may still examine.
 	VisitsLeft int
+	// PublishedSplits holds the versions in parts that the current step publishes, and whose joins it also assigns.
+	PublishedSplits []placement.Version
+}
+
+// IsBuiltFromParts reports whether a whole copy that the current step assigns is a join.
+func (c *Context) IsBuiltFromParts(version placement.Version) bool {
+	return version.HasParts() && (version.Phase() != catalog.Pending || slices.Contains(c.PublishedSplits, version))
 }
 
 // CanContinue reports whether the step is within its limits on work.

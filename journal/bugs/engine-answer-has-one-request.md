@@ -1,0 +1,23 @@
+# An engine's answer depended on one request
+
+**Found by** independent testers (models) of the known issues and of the gateways.
+
+**Symptom.** Without agreement, an engine that broke within its answer aborted the query, and one that stalled held it until `max_query_duration`. With or without it, a link that failed or dropped large packets held a request that had been sent for 150 s, without a detour.
+
+**Cause.** A request could be neither replaced after its first byte, nor repeated while it was pending.
+
+**Fix.** `engineStream` runs further requests beside a silent one, and never aborts that. It hashes each answer, and a request continues the stream only if it has repeated all returned bytes. Three events start one:
+
+| event | further request |
+| --- | --- |
+| the path check finds that the worker answers only through other nodes | the same worker, by a detour |
+| every request has broken, or its worker has stopped | any other replica, and last the same one |
+| a running worker sends under 8 KiB in a silence timeout | an agreement of two operators |
+
+Each of the regressions of the [first](one-worker-holds-a-read.md) [attempts](silent-attempts-are-never-examined.md) has its rule. One faulty engine cannot overtake a healthy one, because that takes two operators. A link that returns delivers the first computation. The threshold is 1/768 of the former one, and counts the socket's bytes, so 30 queries on busy uplinks make 30 requests.
+
+**Cost.** Each answer is hashed once more. A healthy engine that pauses after its first bytes has its query computed by two or three further workers, at doubling intervals.
+
+**Limits.** A replacement that ends exactly at the break is refused, because a failing engine can end after a header that all share. So a break between the last byte and the end of the response still aborts. An answer that no second run repeats cannot be continued by any rule. A worker that trickles above the threshold keeps its answer: its length is unknown, so it cannot be told from a slow link.
+
+**Tests.** `TestBrokenEngineAnswerContinuesOnAnotherReplica`, `TestTricklingOrStalledEngineIsOvertaken`, `TestRunningEngineQueryNoticesAFailedLink`, `TestEngineQueryOnALinkThatDropsLargePacketsGetsADetour`, and the tests in `router/engine_sources_test.go`.

@@ -1,0 +1,15 @@
+# Nobody built the whole copy that an engine query needed
+
+**Found by** the history check on a busy machine, and by an independent tester (a model) of the fixes to the readers.
+
+**Symptom.** Engine queries of a chunk in parts waited through a whole outage of the schedulers. A query that had sent bytes was aborted if one of two whole copies failed after a correction.
+
+**Cause.** The join was assigned one commit after the publication. And a correction cancels the join of what it replaces, which nothing resumed.
+
+**Fix.** In a fleet with an engine, the step that publishes a change also assigns its joins. A query that cannot restart, and lacks whole copies of a replaced version, reports it as unserved, and the leader resumes the join up to the floor. Both are decisions of the planner: `Apply` is unchanged. The wait of a query for spare copies is deleted, because it needs only the copies of its agreement.
+
+**Cost.** A resumed join downloads a replaced version. A query that it cannot help fails up to `repair_delay` later.
+
+**Limits.** Only a leader assigns a download. So a query still waits during an outage of the schedulers if too many joiners fail, or if no worker had a free download slot at the publication.
+
+**Tests.** `TestCommitThatPublishesPartsAssignsTheirJoin`, `TestStartedEngineQueryOutlastsAFailedEngineAndACorrection`, `TestQueryOfSeveralChunksOutlastsTheLossOfALaterOnesSpareCopy`, `TestJoinOfAReplacedVersionResumesOnlyIfAQueryNeedsIt`.
