@@ -37,7 +37,6 @@ func TestBrokenEngineAnswerSkipsAReplicaThatDiffers(t *testing.T) {
 }
 
 func TestOneFaultyEngineDoesNotOvertakeAPausedAnswer(t *testing.T) {
-	t.Parallel()
 	r := startRouter(t, map[string]string{"heartbeat_interval": "200ms"}, router.Config{})
 	var isOpen atomic.Bool
 	r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) fakecluster.Fault {
