@@ -10,6 +10,22 @@ import (
 )
 
 func TestRebootAtAnAbandonedArchiveLosesNoChange(t *testing.T) {
+	for name, fault := range map[string]abandonedArchiveFault{
+		"same epoch":                 {},
+		"later epoch":                {hasLaterEpoch: true},
+		"missing own archive":        {lacksOwnArchive: true},
+		"later epoch and no archive": {hasLaterEpoch: true, lacksOwnArchive: true},
+	} {
+		t.Run(name, func(t *testing.T) { checkRebootAtAnAbandonedArchive(t, fault) })
+	}
+}
+
+type abandonedArchiveFault struct {
+	// hasLaterEpoch adds a reboot to the abandoned history, and lacksOwnArchive hides the store that the disks name.
+	hasLaterEpoch, lacksOwnArchive bool
+}
+
+func checkRebootAtAnAbandonedArchive(t *testing.T, fault abandonedArchiveFault) {
 	w := newWorkspace(t)
 	marks, currentStore, abandonedStore := w.getPath("marks"), w.getPath("current"), w.getPath("abandoned")
 	w.environment = []string{"RUNTIME_DIRECTORY=" + marks}
@@ -43,12 +59,19 @@ func TestRebootAtAnAbandonedArchiveLosesNoChange(t *testing.T) {
 	for index := range 10 {
 		w.runCommand("dataset create abandoned-%d", index)
 	}
+	if fault.hasLaterEpoch {
+		w.rebootSchedulers(schedulers, keepDisk)
+		w.waitUntilSchedulersRecover()
+	}
 	// As when an upgrade is undone, the cluster continues from its earlier state, in the same epoch.
 	restartSchedulers(currentStore, rollBackDisk)
 	w.runCommand("dataset create acknowledged")
 	require.NotContains(t, w.runCommand("dataset list"), "abandoned")
 
 	selectStore(abandonedStore)
+	if fault.lacksOwnArchive {
+		require.NoError(t, os.Rename(currentStore, currentStore+".hidden"))
+	}
 	w.rebootSchedulers(schedulers, keepDisk)
 	var isRefused bool
 	waitUntil(t, "the schedulers serve, or refuse the archive", func() bool {
@@ -58,6 +81,10 @@ func TestRebootAtAnAbandonedArchiveLosesNoChange(t *testing.T) {
 		return isRefused || status == http.StatusOK
 	})
 	if isRefused {
+		if fault.lacksOwnArchive {
+			require.NoError(t, os.RemoveAll(currentStore))
+			require.NoError(t, os.Rename(currentStore+".hidden", currentStore))
+		}
 		selectStore(currentStore)
 		w.rebootSchedulers(schedulers, keepDisk)
 	}

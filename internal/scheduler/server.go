@@ -164,6 +164,7 @@ func (s *server) openConsensus(config Config, listenAddress string) error {
 		ReadSeal:          s.recovery.ReadSeal,
 		Recover:           s.recovery.RecoverFromArchive,
 		CheckDisk:         s.recovery.CheckDisk,
+		GetArchiveURL:     s.recovery.GetArchiveURL,
 		FoundedHistoryID:  config.foundedHistoryID,
 		ProbeProposer:     func() { s.driver.RunEvent(func(driver.View) {}) },
 		HeartbeatInterval: s.process.GetSettings().HeartbeatInterval,

@@ -140,8 +140,11 @@ type Config struct {
 	// without proof of its disks elects no leader, and one member calls Recover, which must seal the archive.
 	ReadSeal func(ctx context.Context) (*Seal, error)
 	Recover  func(ctx context.Context, recovery *Recovery) error
-	// CheckDisk is optional, and fails if this disk shows that the archive must not be sealed. No member then calls Recover.
+	// CheckDisk is optional, and fails if the archive must not replace this disk. No member then calls Recover,
+	// and this one follows no seal.
 	CheckDisk func(ctx context.Context, recovery *Recovery) error
+	// GetArchiveURL is optional, and must not block. It returns the archive that this disk names, or "".
+	GetArchiveURL func() string
 	// FoundedHistoryID is that of the SealedError that stopped the previous Node, if any.
 	FoundedHistoryID string
 	// Dial returns a connection to address on which the named peer is

@@ -61,8 +61,8 @@ func (n *Node) updateVerdict(seal *Seal, statuses []*nodeStatus, nominee string,
 	n.archive.verdict.Store(&verdict)
 }
 
-// checkConsent returns false without an error while a member has no verdict on the head of seal yet, unless
-// the disk of the nominee or of a consenting member is at least as new: a slow member must not delay the others.
+// checkConsent returns false without an error while a member has no verdict on the head of seal yet, unless the disk of the
+// nominee or of a consenting member is at least as new, and names the same archive: a slow member must not delay the others.
 func checkConsent(nominee string, seal *Seal, statuses []*nodeStatus) (hasConsent bool, err error) {
 	hasConsent = true
 	for _, status := range statuses {
@@ -75,7 +75,8 @@ func checkConsent(nominee string, seal *Seal, statuses []*nodeStatus) (hasConsen
 				status.Name, verdict.URL, seal.URL)
 		case verdict.IsPending:
 			hasConsent = hasConsent && slices.ContainsFunc(statuses, func(other *nodeStatus) bool {
-				return (other.Name == nominee || !other.Verdict.IsPending) && other.HistoryID == status.HistoryID && !other.Last.isBefore(status.Last)
+				isSameHistory := other.HistoryID == status.HistoryID && other.ArchiveURL == status.ArchiveURL
+				return (other.Name == nominee || !other.Verdict.IsPending) && isSameHistory && !other.Last.isBefore(status.Last)
 			})
 		}
 	}

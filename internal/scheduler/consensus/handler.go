@@ -24,6 +24,8 @@ type greeting struct {
 	Members   []string `json:"members"`
 	Address   string   `json:"address"`
 	HistoryID string   `json:"history_id"`
+	// ArchiveURL is the result of Config.GetArchiveURL.
+	ArchiveURL string `json:"archive_url,omitempty"`
 	// CommandVersion is zero from a release that announces none.
 	CommandVersion uint32      `json:"command_version"`
 	Incarnation    incarnation `json:"incarnation"`
@@ -74,6 +76,7 @@ func (n *Node) checkGreeting(sender *peer, hello *greeting) error {
 	if !slices.Equal(hello.Members, n.members) {
 		return fmt.Errorf("scheduler %q has the members %v, but %q has %v", sender.name, hello.Members, n.config.Name, n.members)
 	}
+	sender.greeting.Store(hello)
 	if own := n.applier.getHistoryID(); own != "" && hello.HistoryID != "" && own != hello.HistoryID {
 		if getHistoryEpoch(own) != getHistoryEpoch(hello.HistoryID) {
 			return fmt.Errorf("%q and %q are in different epochs, until both have read the archive's last seal", sender.name, n.config.Name)
@@ -86,7 +89,7 @@ func (n *Node) checkGreeting(sender *peer, hello *greeting) error {
 // buildRequest uses the scheme http because Config.Dial has already secured the connection.
 func (n *Node) buildRequest(ctx context.Context, address, path string) (*http.Request, error) {
 	hello, err := json.Marshal(greeting{
-		Members: n.members, Address: n.config.AdvertiseAddress, HistoryID: n.applier.getHistoryID(),
+		Members: n.members, Address: n.config.AdvertiseAddress, HistoryID: n.applier.getHistoryID(), ArchiveURL: n.getArchiveURL(),
 		CommandVersion: n.config.CommandVersion, Incarnation: n.recovery.getIncarnation(), Awaited: n.recovery.getAwaitedPosition(),
 	})
 	if err != nil {

@@ -21,6 +21,8 @@ type peer struct {
 	connections *connectionSet
 	// commandVersion is the one that the peer last announced.
 	commandVersion atomic.Uint32
+	// greeting is the peer's last one, or nil. A peer in another epoch has no status.
+	greeting atomic.Pointer[greeting]
 	// supersededIncarnations is guarded by the mutex of the mark.
 	supersededIncarnations map[string]bool
 

@@ -26,8 +26,6 @@ type Seal struct {
 	HistoryID string
 	// FounderIDs names the processes that ran before the history existed, and so have forgotten nothing of it.
 	FounderIDs []string
-	// IsUnknown means that this disk has no record of the archive.
-	IsUnknown bool
 	// URL names the archive, and HeadID identifies its contents.
 	URL, HeadID string
 }
@@ -57,6 +55,10 @@ type Recovery struct {
 	IsAuthorized bool
 	// IsCopy means that one of them has had a call of DeclareCopy.
 	IsCopy bool
+	// IsFounder means that the archive already has a newer seal, whose FounderIDs name this process.
+	IsFounder bool
+	// NewerDiskURLs has the result of Config.GetArchiveURL for each other member whose disk is at least as new as this one.
+	NewerDiskURLs []string
 }
 
 // IsSuperseded reports whether this node has yet to join historyID.
@@ -127,12 +129,31 @@ func (n *Node) Recover(ctx context.Context, seal func(context.Context, *Recovery
 }
 
 func (n *Node) newRecoveryInput(statuses []*nodeStatus) *Recovery {
-	recovery := &Recovery{node: n, Addresses: map[string]string{}}
+	recovery := &Recovery{node: n, Addresses: map[string]string{}, NewerDiskURLs: n.listNewerDiskURLs()}
 	for _, status := range statuses {
 		recovery.Addresses[status.Name], recovery.FounderIDs = status.Address, append(recovery.FounderIDs, status.ProcessID)
 		recovery.IsAuthorized, recovery.IsCopy = recovery.IsAuthorized || status.IsRecoveryAuthorized, recovery.IsCopy || status.IsCopy
 	}
 	return recovery
+}
+
+func (n *Node) listNewerDiskURLs() (urls []string) {
+	last, epoch := n.store.getLastPosition(), getHistoryEpoch(n.applier.getHistoryID())
+	for _, p := range n.peers {
+		if hello := p.greeting.Load(); hello != nil && getHistoryEpoch(hello.HistoryID) > epoch {
+			urls = append(urls, hello.ArchiveURL)
+		} else if status := p.getStatus(); status != nil && status.State != StateDiskFailed && !status.Last.isBefore(last) {
+			urls = append(urls, status.ArchiveURL)
+		}
+	}
+	return urls
+}
+
+func (n *Node) getArchiveURL() string {
+	if n.config.GetArchiveURL == nil {
+		return ""
+	}
+	return n.config.GetArchiveURL()
 }
 
 // listWorkingMembers returns this node and the peers that answered their last poll, unless their disks have failed.
@@ -253,8 +274,12 @@ func (n *Node) followSeal() (*Seal, error) {
 		return seal, nil
 	}
 	isFounder := slices.Contains(seal.FounderIDs, n.processID)
-	if own := n.applier.getHistoryID(); seal.IsUnknown && own != "" && getHistoryEpoch(own) == 0 && !isFounder {
-		return nil, errors.New("the data directory has no record of this archive, and may be newer: choose another --archive, or empty the data directory")
+	if n.config.CheckDisk != nil {
+		recovery := n.newRecoveryInput(n.listWorkingMembers())
+		recovery.IsFounder = isFounder
+		if err := n.config.CheckDisk(n.ctx, recovery); err != nil {
+			return nil, err
+		}
 	}
 	if err := n.store.commitHistory(seal.HistoryID); err != nil {
 		return nil, fmt.Errorf("join the history %s: %w", seal.HistoryID, err)

@@ -254,7 +254,10 @@ func TestNomineeThatCannotUseTheArchiveGivesWay(t *testing.T) {
 
 func TestDiskThatNeverKnewTheArchiveKeepsItsLog(t *testing.T) {
 	runArchivedCluster(t, func(c *archivedCluster, leader, _, _ string) {
-		c.updateArchive(func() { c.seal = &Seal{HistoryID: "epoch-1-outdated", IsUnknown: true} })
+		c.updateArchive(func() { c.seal = &Seal{HistoryID: "epoch-1-outdated"} })
+		c.changeMembers(func(config *Config) {
+			config.CheckDisk = func(context.Context, *Recovery) error { return errors.New("the disk may be newer") }
+		})
 		c.stop(testNames...)
 		c.start(testNames...)
 		c.commit(c.waitForLeader(testNames...), "second")

@@ -80,6 +80,7 @@ type nodeStatus struct {
 	IsRecoveryAuthorized bool        `json:"is_recovery_authorized,omitempty"`
 	IsCopy               bool        `json:"is_copy,omitempty"`
 	Verdict              diskVerdict `json:"verdict,omitzero"`
+	ArchiveURL           string      `json:"archive_url,omitempty"`
 	// UnreachableLeader names the leader if only the other follower accepts this node's connections.
 	UnreachableLeader string `json:"unreachable_leader,omitempty"`
 }
@@ -108,6 +109,7 @@ func (n *Node) buildStatus() *nodeStatus {
 	status.HistoryID = n.applier.getHistoryID()
 	status.IsDiskComplete = n.recovery.isDiskProven() || isClosed(n.recovery.ready)
 	status.RecoveryRank, status.IsCopy, status.Verdict = n.archive.getRank(), n.archive.isCopy.Load(), n.archive.getVerdict()
+	status.ArchiveURL = n.getArchiveURL()
 	leader, _ := n.GetLeader()
 	status.HasLeader, status.Nominee, status.IsRecoveryAuthorized = leader != "", loadString(&n.archive.nominee), n.archive.isAuthorized.Load()
 	if leader := n.unreachableLeader.Load(); leader != nil {

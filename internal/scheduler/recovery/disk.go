@@ -11,7 +11,11 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
-var errUnconvertedDisk = errors.New("the disk has no checkpoint from after the upgrade")
+var (
+	errUnconvertedDisk = errors.New("the disk has no checkpoint from after the upgrade")
+	// errEmptyDisk is for a log that cannot have acknowledged anything.
+	errEmptyDisk = errors.New("the disk is empty, or predates the archive")
+)
 
 // diskMachine is a consensus.StateMachine without a core.
 type diskMachine struct {
@@ -24,7 +28,7 @@ func replayDisk(recovery *consensus.Recovery) (*placement.State, error) {
 	machine := &diskMachine{state: placement.New()}
 	err := recovery.ReplayDisk(machine)
 	if err = cmp.Or(err, machine.err); err == nil && machine.state.Catalog().ArchiveURL() == "" {
-		err = errors.New("the disk is empty, or predates the archive")
+		err = errEmptyDisk
 	}
 	return machine.state, err
 }

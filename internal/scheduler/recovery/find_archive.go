@@ -40,7 +40,16 @@ func (m *Manager) readArchiveReference() (reference archiveReference, err error)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return reference, fmt.Errorf("read %s: %w; if it is damaged, delete it", path, err)
 	}
+	m.reference.CompareAndSwap(nil, new(reference))
 	return reference, nil
+}
+
+// GetArchiveURL implements consensus.Config.GetArchiveURL.
+func (m *Manager) GetArchiveURL() string {
+	if reference := m.reference.Load(); reference != nil {
+		return reference.URL
+	}
+	return ""
 }
 
 // StoreArchiveReference follows the state until ctx ends.
@@ -56,6 +65,7 @@ func (m *Manager) StoreArchiveReference(ctx context.Context) {
 		// Package consensus reports a failed disk, and the write is repeated.
 		if content, err := json.Marshal(current); err == nil && fsync.WriteFile(filepath.Join(m.dataDirectory, archiveReferenceFileName), content, 0o600) == nil {
 			stored = current
+			m.reference.Store(&current)
 		}
 	}
 }
@@ -101,8 +111,5 @@ func (m *Manager) ReadSeal(ctx context.Context) (*consensus.Seal, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	reference, err := m.readArchiveReference()
-	return &consensus.Seal{
-		HistoryID: head.History, FounderIDs: decodeSealPayload(head).FounderIDs, IsUnknown: reference.URL == "", URL: found.URL(), HeadID: hex.EncodeToString(head.Hash[:]),
-	}, err
+	return &consensus.Seal{HistoryID: head.History, FounderIDs: decodeSealPayload(head).FounderIDs, URL: found.URL(), HeadID: hex.EncodeToString(head.Hash[:])}, nil
 }

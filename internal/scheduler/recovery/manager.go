@@ -37,6 +37,8 @@ type Manager struct {
 	hasConflict atomic.Bool
 	// conflictFailure is the error of the last recovery that the conflict has started, or nil.
 	conflictFailure atomic.Pointer[error]
+	// reference is the last archiveReference that was read or written, or nil.
+	reference atomic.Pointer[archiveReference]
 	// restoreSlots bounds the number of further catalogs in memory.
 	restoreSlots *semaphore.Weighted
 }

@@ -3,7 +3,6 @@ package recovery
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
-	"github.com/fathom-archive/chunksched/internal/scheduler/archiver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
@@ -38,6 +36,10 @@ type sealPayload struct {
 	SealCount int `json:"seal_count,omitempty"`
 	// RecoveredNumber is the catalog's last number before the first of those. It is zero if an earlier release wrote that seal.
 	RecoveredNumber uint64 `json:"recovered_number,omitempty"`
+	// IsAuthorized means that an administrator has accepted the replacement of the founders' disks.
+	IsAuthorized bool `json:"is_authorized,omitempty"`
+	// IsFromEmptyDisk means that the nominee's disk named no archive, so that only the configuration has selected this one.
+	IsFromEmptyDisk bool `json:"is_from_empty_disk,omitempty"`
 }
 
 // newSealPayload describes the seal that follows head, and continues from current.
@@ -112,54 +114,6 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 	return m.sealArchive(ctx, recovery, found, head, state, payload)
 }
 
-// CheckDisk implements consensus.Config.CheckDisk.
-func (m *Manager) CheckDisk(ctx context.Context, recovery *consensus.Recovery) error {
-	found, head, err := m.findArchive(ctx)
-	if err != nil || recovery.IsCopy {
-		return err
-	}
-	_, _, err = m.loadDiskState(ctx, recovery, found, head)
-	return err
-}
-
-// loadDiskState returns the state of this disk, or the reason to use the archive alone. After err, the archive must not be sealed.
-func (m *Manager) loadDiskState(ctx context.Context, recovery *consensus.Recovery, found *archive.Archive, head *archive.Head) (state *placement.State, unusableReason, err error) {
-	state, err = replayDisk(recovery)
-	if reference, _ := m.readArchiveReference(); errors.Is(err, errUnconvertedDisk) && reference.URL == "" && !recovery.IsAuthorized {
-		// An old copy looks like a cluster that has undone its upgrade, and run on since.
-		return nil, nil, fmt.Errorf("%w, and may be newer than the archive: choose another --archive, or discard it with 'chunksched recover'", err)
-	} else if err != nil {
-		return nil, err, nil
-	}
-	position := archive.State{
-		ClusterID: state.ClusterID(), Epoch: state.Catalog().Epoch(), ArchivedSequence: state.ArchivedSequence(), Records: archiver.Records(state.UnarchivedRecords()),
-	}
-	err = found.CheckState(ctx, head, position)
-	switch ownURL := state.Catalog().ArchiveURL(); {
-	case errors.Is(err, archive.ErrDiverged) && !recovery.IsAuthorized && m.isCurrentWithOtherArchive(ctx, ownURL, found, position):
-		return nil, nil, fmt.Errorf("the data directory of %s is current with the archive %s, and %s has another history: choose another --archive, or discard the directory with 'chunksched recover'",
-			m.process.Name, ownURL, found.URL())
-	case errors.Is(err, archive.ErrFenced), errors.Is(err, archive.ErrDiverged):
-		return nil, err, nil
-	case errors.Is(err, archive.ErrDamaged):
-		return nil, nil, fmt.Errorf("%w: put the archive back, or vouch; to accept the loss, empty the data directory of %s", err, m.process.Name)
-	}
-	return state, nil, err
-}
-
-// isCurrentWithOtherArchive reports whether ownURL leads to an archive other than found that has nothing which position lacks.
-func (m *Manager) isCurrentWithOtherArchive(ctx context.Context, ownURL string, found *archive.Archive, position archive.State) bool {
-	if ownURL == "" || ownURL == found.URL() {
-		return false
-	}
-	own, err := m.archiveLocator.OpenURL(ownURL)
-	if err != nil {
-		return false
-	}
-	head, err := own.ReadHead(ctx)
-	return err == nil && own.CheckState(ctx, head, position) == nil
-}
-
 func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog, *archive.Head, error) {
 	contents, err := source.Load(ctx)
 	if err != nil {
@@ -181,6 +135,7 @@ func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog
 // sealArchive makes state the archive's content. The state is stored first, so that a failing disk uses up no epoch.
 func (m *Manager) sealArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, state *placement.State, payload sealPayload) (err error) {
 	seal := archive.Seal{Epoch: state.Catalog().Epoch(), ClusterID: state.ClusterID(), Schedulers: m.process.GetSchedulerAddresses()}
+	payload.IsAuthorized, payload.IsFromEmptyDisk = recovery.IsAuthorized || recovery.IsCopy, m.GetArchiveURL() == ""
 	if payload.FounderIDs = recovery.FounderIDs; state.ClusterID() == head.ClusterId {
 		maps.Copy(seal.Schedulers, head.Schedulers)
 	} else {
