@@ -33,11 +33,20 @@ func (c *Client) DeleteDataset(ctx context.Context, name string) (*pb.Change, er
 }
 
 // DeleteDatasetBasedOn is DeleteDataset for the dataset that the caller has read in snapshot
-// base. It gives ErrConflict if that dataset was created, or one of its keys decided, later.
+// base. It gives ErrConflict if that dataset was created, or one of its keys decided, later, or if it has a pending change.
 func (c *Client) DeleteDatasetBasedOn(ctx context.Context, name string, base uint64) (*pb.Change, error) {
+	return c.deleteDataset(ctx, name, base, false)
+}
+
+// DeleteDatasetWithPendingChanges is DeleteDatasetBasedOn, but cancels pending changes, even those submitted after base.
+func (c *Client) DeleteDatasetWithPendingChanges(ctx context.Context, name string, base uint64) (*pb.Change, error) {
+	return c.deleteDataset(ctx, name, base, true)
+}
+
+func (c *Client) deleteDataset(ctx context.Context, name string, base uint64, cancelsPending bool) (*pb.Change, error) {
 	request := &pb.DeleteDatasetRequest{Name: name}
 	if base != 0 {
-		request = &pb.DeleteDatasetRequest{ConditionalName: name, BasedOn: base}
+		request = &pb.DeleteDatasetRequest{ConditionalName: name, BasedOn: base, CancelPending: cancelsPending}
 	}
 	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.DeleteDataset, request)
 	if base != 0 && name != "" && hasRefusalCode(err, connect.CodeNotFound) && strings.Contains(err.Error(), `dataset ""`) {

@@ -84,6 +84,10 @@ func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.Chu
 	if err := c.prepareBase(ctx, &options); err != nil {
 		return nil, err
 	}
+	additions, err := c.omitUnvalidatedRoots(ctx, dataset, additions)
+	if err != nil {
+		return nil, err
+	}
 	change, err := c.submitChange(ctx, dataset, additions, options)
 	if err == nil && options.DryRun && len(additions) > 0 {
 		if err := c.checkImportedChunks(ctx, dataset, additions, []*pb.Change{change}, options); err != nil {
@@ -93,8 +97,9 @@ func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.Chu
 	return change, err
 }
 
+// submitChange takes no root of unvalidated rows.
 func (c *Client) submitChange(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (*pb.Change, error) {
-	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun}
+	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun, ValidatedRoots: true}
 	response, err := callScheduler(ctx, c, schedulerService.SubmitChange, request)
 	return response.GetChange(), err
 }

@@ -130,7 +130,7 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 		size := proto.Size(request)
 		batchBytes += size
 		if batchBytes > maxBatchBytes {
-			batches, batchBytes = append(batches, &pb.SubmitChangesRequest{}), size
+			batches, batchBytes = append(batches, &pb.SubmitChangesRequest{ValidatedRoots: true}), size
 		}
 		batch := batches[len(batches)-1]
 		batch.Changes = append(batch.Changes, request)

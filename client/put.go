@@ -137,8 +137,9 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 			return nil, err
 		}
 	}
-	if addsVersion && format.HasSchema(contentFormat) {
-		if err := c.checkContent(ctx, dataset, chunk, content, options.ChangeOptions); err != nil {
+	comparesRows := contentFormat == format.JSONLines && preview.RemovedCount > 0 && !options.AllowShrink
+	if addsVersion && (format.HasSchema(contentFormat) || comparesRows) {
+		if err := c.checkContent(ctx, dataset, chunk, content, inspection, options.ChangeOptions); err != nil {
 			return nil, object.annotateError(err)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file asks the leader for its verdict on Parquet and ZIP chunks before their submission.
+// This file asks the leader for its verdict on the schemas and row counts of chunks before their submission.
 
 const (
 	// checkBatchSize is the number of chunks after which a request ends, unless a replaced chunk connects them with the next.
@@ -24,8 +24,12 @@ const (
 	checkTimeoutFactor = 4
 )
 
-// checkContent sets the schema hash of a Parquet or ZIP chunk, and refuses tables that would fail its change.
-func (c *Client) checkContent(ctx context.Context, dataset string, chunk *pb.ChunkSpec, content File, options ChangeOptions) error {
+// checkContent sets the schema hash of a Parquet or ZIP chunk, and refuses tables or rows that would fail its change.
+func (c *Client) checkContent(ctx context.Context, dataset string, chunk *pb.ChunkSpec, content File, inspection format.Result, options ChangeOptions) error {
+	if chunk.Format == format.JSONLines {
+		rowCounts := map[string]int64{format.Table{Format: format.JSONLines}.GetFileName(): inspection.Index.RowCount}
+		return c.checkChunks(ctx, dataset, []*pb.ChunkSpec{chunk}, &pb.TableDescription{JsonRowCounts: rowCounts}, options)
+	}
 	file := io.NewSectionReader(content, 0, content.Size())
 	schema, err := format.ReadSchema(file, chunk.Format)
 	if err != nil {
@@ -36,7 +40,15 @@ func (c *Client) checkContent(ctx context.Context, dataset string, chunk *pb.Chu
 	if err != nil || options.AllowSchemaChange && options.AllowShrink {
 		return err
 	}
-	return c.checkChunks(ctx, dataset, []*pb.ChunkSpec{chunk}, &pb.TableDescription{Columns: schema, TableSizes: sizes}, options)
+	counts, err := format.CountJSONRows(file, chunk.Format, false)
+	if err != nil {
+		return err
+	}
+	description := &pb.TableDescription{Columns: schema, TableSizes: sizes, JsonRowCounts: map[string]int64{}}
+	for fileName, count := range counts {
+		description.JsonRowCounts[fileName] = count.Min
+	}
+	return c.checkChunks(ctx, dataset, []*pb.ChunkSpec{chunk}, description, options)
 }
 
 // checkChunks leaves what cannot be checked now to the check after the submission, which a dry run does not have.
@@ -67,10 +79,13 @@ func (c *Client) checkChunks(ctx context.Context, dataset string, chunks []*pb.C
 
 // checkImportedChunks completes a dry run. previews are the changes that it would submit.
 func (c *Client) checkImportedChunks(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, previews []*pb.Change, options ChangeOptions) error {
-	var changed []*pb.KeyRange
+	var changed, corrected []*pb.KeyRange
 	for _, preview := range previews {
 		if preview.Id == 0 && preview.AddedCount > 0 {
 			changed = append(changed, preview.Ranges...)
+			if preview.RemovedCount > 0 && !options.AllowShrink {
+				corrected = append(corrected, preview.Ranges...)
+			}
 		}
 	}
 	definition, err := c.GetDataset(ctx, dataset)
@@ -78,7 +93,11 @@ func (c *Client) checkImportedChunks(ctx context.Context, dataset string, chunks
 		return err
 	}
 	chunks = slices.DeleteFunc(sortChunks(chunks), func(chunk *pb.ChunkSpec) bool {
-		return !format.HasSchema(cmp.Or(chunk.Format, definition.Format, format.Parquet)) || len(replacement.SelectOverlapping(changed, chunk.Start, chunk.End)) == 0
+		chunkFormat := cmp.Or(chunk.Format, definition.Format, format.Parquet)
+		if chunkFormat == format.JSONLines {
+			return len(replacement.SelectOverlapping(corrected, chunk.Start, chunk.End)) == 0
+		}
+		return !format.HasSchema(chunkFormat) || len(replacement.SelectOverlapping(changed, chunk.Start, chunk.End)) == 0
 	})
 	var replaced []*pb.ChunkSpec
 	if len(options.Replace) > 0 && len(chunks) > checkBatchSize {

@@ -17,7 +17,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // startAttestingStore returns an S3 endpoint that serves content, with its true CRC-64/NVME, under every key.
@@ -37,7 +36,6 @@ func startAttestingStore(t *testing.T, content string) string {
 }
 
 func TestForgedOriginChecksumPublishesNoPartsOfAnotherFile(t *testing.T) {
-	testenv.ExpectFailure(t, "the parts are visible under the SHA-256 of another file")
 	c := pathCluster{workspace: newWorkspace(t)}
 	valid, invalid := buildSampleFiles(t)
 	stored := sampleFile{"events", format.Opaque, valid[0].content}

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -26,17 +25,17 @@ func TestCorrectionThatOverwroteItsObjectCannotBeUndone(t *testing.T) {
 	c.runCommand("change revert %d --wait", correction)
 }
 
-func TestRevertedObjectIsHashedAgain(t *testing.T) {
+func TestUndoPublishesNoObjectThatWasOverwrittenWithTheSameSize(t *testing.T) {
 	c := startImportCluster(t)
 	c.importRows("first", 0)
+	c.runCommand("backup cluster.backup")
 	correction := c.importRows("second", 1)
 	c.writeFile("objects/first", buildRows(0, 100, 2))
+	assert.Contains(t, c.runFailingCommand("change revert %d --wait", correction), "SHA-256")
+	assert.Contains(t, c.runFailingCommand("restore cluster.backup"), "SHA-256")
+	assert.Equal(t, buildRows(0, 100, 1), c.runCommand("query events"))
+
+	c.writeFile("objects/first", buildRows(0, 100, 0))
 	c.runCommand("change revert %d --wait", correction)
-	expected := fmt.Sprint([]int{c.listChunks()[0].Version})
-	waitUntil(t, "status lists the overwritten object", func() bool {
-		status := runJSONCommand[struct {
-			WrongObjects []int `json:"wrong_objects"`
-		}](c.workspace, "status")
-		return fmt.Sprint(status.WrongObjects) == expected
-	})
+	assert.Equal(t, buildRows(0, 100, 0), c.runCommand("query events"))
 }

@@ -16,12 +16,10 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestShrinkGuardComparesTheRowsOfJSONLines(t *testing.T) {
-	testenv.ExpectFailure(t, "2 long rows have replaced 10 short ones")
 	c := startImportCluster(t)
 	formatRows := func(rowCount, valueLength int) (rows string) {
 		for key := range rowCount {
@@ -39,7 +37,6 @@ func TestShrinkGuardComparesTheRowsOfJSONLines(t *testing.T) {
 
 // The cluster has no worker, so only the leader can refuse the file.
 func TestLeaderValidatesRowsWhoseRootComesFromTheAPI(t *testing.T) {
-	testenv.ExpectFailure(t, "the leader has left the validation to the holders")
 	w := newWorkspace(t)
 	_, invalid := buildSampleFiles(t)
 	origin := httptest.NewServer(http.FileServer(http.Dir(w.getPath("objects"))))

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,10 +11,12 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	metadata "github.com/parquet-go/parquet-go/format"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -222,6 +225,36 @@ func TestEveryPathRefusesEveryInvalidFile(t *testing.T) {
 			}
 			c.runCommand("restore cluster.backup --force")
 			requireValidFiles()
+		})
+	}
+}
+
+// Only a read of all bytes shows these defects, which v0.4.0 did not check. Its records have no validated_keys.
+func TestEveryPathRefusesAFileThatContradictsItself(t *testing.T) {
+	valid, _ := buildSampleFiles(t)
+	parquet, tables := valid[1].content, valid[2].content
+	value := regexp.MustCompile(`[0-9a-f]{1000}`).FindString(valid[0].content)
+	damageValue := func(content string) string { return strings.ReplaceAll(content, value[500:], strings.Repeat("0", 500)) }
+	invalid := []sampleFile{
+		{"page-checksum", format.Parquet, damageValue(parquet)},
+		{"key-statistics", format.Parquet, formattest.EditFooter(t, parquet, func(_ []byte, footer *metadata.FileMetaData) {
+			footer.RowGroups[1].Columns[0].MetaData.Statistics.MaxValue = binary.LittleEndian.AppendUint64(nil, 198)
+		})},
+		{"table-checksum", format.Zip, damageValue(tables)},
+		{"concatenated-zip", format.Zip, tables + tables},
+	}
+	for _, path := range []string{"put", "plain manifest", "complete manifest", "patch", "parts", "adoption", "old workers"} {
+		t.Run(path, func(t *testing.T) {
+			c := startPathCluster(t, path, valid, invalid)
+			for _, file := range invalid {
+				command := c.prepareCommand(file)
+				if record, err := os.ReadFile(c.getPath("manifest")); err == nil {
+					c.writeFile("manifest", strings.Replace(string(record), "validated_keys", "ignored", 1))
+				}
+				expected := c.listDataset(file.name)
+				assert.Regexp(t, "its checksum|its statistics|concatenation", c.runFailingCommand("%s", command), file.name)
+				assert.Equal(t, expected, c.listDataset(file.name), file.name)
+			}
 		})
 	}
 }

@@ -45,7 +45,6 @@ At a load average of about 250, `TestHistoryOfPartsKeepsPromises` failed once wi
 
 - A reboot prefers an abandoned archive if the one that the disk names cannot be read. A copy with vouched disks keeps its source's uploads. An archive from before the first worker acknowledges calls after three heartbeats.
 - The documented layout keeps `cluster-id` on the disk whose loss it should reveal.
-- `--expect V` implies a base for all keys of its request, so it can refill keys that were deleted before V. `dataset delete --based-on` cancels later pending changes. A restore does not undo a move of URLs.
 - Bases of a history that a restore of v0.1.0 or v0.2.0 lost are accepted after the upgrade (seen once).
 - A forced fill may delete equal bytes that are held under lost version IDs. `revokeInvitedNames` may revoke a name that another operator has enrolled again.
 - A forwarder closes a detour after 8 s of silence, also under a computing engine. A relay's SIGTERM does not wait for its reads.

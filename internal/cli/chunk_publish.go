@@ -27,7 +27,7 @@ the whole manifest is valid. It may have up to 1 GiB.
 The optional fields are format, blake3, schema_hash, validated_keys, origin_checksum,
 part_hashes and parts_digest, which "chunk manifest" computes, and for a patch from "chunk diff",
 patch_url, patch_size and base_sha256 (up to 64 hashes, separated by spaces). The leader reads
-each JSON Lines or ZIP object whose validated_keys is not KEY_FIELD:START:END. A record in
+each object with rows whose validated_keys is not KEY_FIELD:START:END. A record in
 another format than the dataset's is refused without --format.
 
 CSV may be separated by commas, semicolons, tabs or |, and have its fields in any order.

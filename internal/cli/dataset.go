@@ -94,10 +94,15 @@ A dataset that was created again after a deletion needs --based-on, so that a re
 	}
 	var flags waitFlags
 	flags.bind(command)
-	base := command.Flags().Uint64("based-on", 0, "exit with status 3 if the dataset was created or changed after this `SNAPSHOT`")
+	base := command.Flags().Uint64("based-on", 0, "exit with status 3 if the dataset was created or changed after this `SNAPSHOT`, or has a pending change")
+	cancelsPending := command.Flags().Bool("cancel-pending", false, "cancel pending changes despite --based-on")
 	return bindClientCommand(command, func(call invocation) error {
 		changes, err := flags.produceChanges(call, func(ctx context.Context, _ *progressLine) ([]*pb.Change, error) {
-			change, err := call.client.DeleteDatasetBasedOn(ctx, call.arguments[0], *base)
+			deleteDataset := call.client.DeleteDatasetBasedOn
+			if *cancelsPending {
+				deleteDataset = call.client.DeleteDatasetWithPendingChanges
+			}
+			change, err := deleteDataset(ctx, call.arguments[0], *base)
 			return []*pb.Change{change}, err
 		})
 		if err != nil {

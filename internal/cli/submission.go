@@ -101,7 +101,7 @@ type submitFlags struct {
 func (f *submitFlags) bind(command *cobra.Command) {
 	f.waitFlags.bind(command)
 	bindChangeOptions(addClusterIDFlag(command), &f.options, "0, which permits only keys that were never written")
-	command.Flags().StringSliceVar(&f.expectedVersions, "expect", nil, "refuse the change unless it removes exactly this visible `VERSION`, whose snapshot is the default base; repeatable; 0 for none")
+	command.Flags().StringSliceVar(&f.expectedVersions, "expect", nil, "refuse the change unless it removes exactly this visible `VERSION`, whose keys then need no base; repeatable; 0 for none")
 }
 
 // bindChangeOptions binds the flags that a revert has too.

@@ -34,7 +34,7 @@ const (
 var wrongDigestKey = "probe/" + strings.Repeat("0", 2*sha256.Size)
 
 // AttestObject reports whether the origin vouches for the size and the contents of the object at expected.Url.
-// False means only that the caller must read the object.
+// False means only that the caller must read the object. Without an OriginChecksum, only the origin's SHA-256 counts.
 func (s *Set) AttestObject(ctx context.Context, expected *pb.ChunkSpec) bool {
 	backend, object, err := s.findOrigin(expected.GetUrl())
 	return err == nil && backend.attestObject(ctx, s.findLongestPrefix(object).prefix, object, expected)
@@ -55,7 +55,7 @@ func (b *s3Backend) attestObject(ctx context.Context, prefix, object location, e
 		return hex.EncodeToString(digest) == expected.GetSha256() && b.refusesWrongChecksum(ctx, prefix, minio.ChecksumSHA256)
 	}
 	crc, err := base64.StdEncoding.DecodeString(info.ChecksumCRC64NVME)
-	return err == nil && len(crc) == minio.ChecksumCRC64NVME.RawByteLen() &&
+	return err == nil && expected.GetOriginChecksum() != 0 && len(crc) == minio.ChecksumCRC64NVME.RawByteLen() &&
 		parts.ComputeOriginChecksum(binary.BigEndian.Uint64(crc), expected.GetSha256()) == expected.GetOriginChecksum() &&
 		b.refusesWrongChecksum(ctx, prefix, minio.ChecksumCRC64NVME)
 }

@@ -17,6 +17,6 @@
 | true | 1.7 s, 2.0 s | 1.7 s, 2.0 s |
 | false | 1.7 s, 2.0 s | 8.3 s, 14.1 s |
 
-**Remains.** The CRC-64/NVME of an attestation comes from the publisher, who is trusted with its datasets and could forge it.
+**Forged checksum.** Only the publisher's record connects an origin's CRC-64/NVME with the SHA-256, so a forged record still published another file's parts. For parts, only the origin's SHA-256 now counts. A multipart upload to Amazon S3 therefore has the times of the second row.
 
-**Tests.** `TestKeysOfSmallRowGroupsShareRequests`, `TestReadOfAKeyColumnBlocksNoOtherValidation`, `TestEveryPathRefusesEveryInvalidFile`, `TestPartsOfAnotherFileAreRefused`, `TestEachLeaderValidatesFootersBeforeTheDecision`, `TestDetectedFormatIsValidatedBeforeTheDecision`.
+**Tests.** `TestKeysOfSmallRowGroupsShareRequests`, `TestReadOfAKeyColumnBlocksNoOtherValidation`, `TestEveryPathRefusesEveryInvalidFile`, `TestPartsOfAnotherFileAreRefused`, `TestForgedOriginChecksumPublishesNoPartsOfAnotherFile`, `TestEachLeaderValidatesFootersBeforeTheDecision`, `TestDetectedFormatIsValidatedBeforeTheDecision`.

@@ -9,16 +9,19 @@ import (
 
 // This file reads a Parquet or ZIP chunk with few ranged requests.
 
-// listTablesOfFormat represents a Parquet chunk as one table without a name.
+// listTablesOfFormat represents a Parquet or JSON Lines chunk as one table without a name.
 func listTablesOfFormat(file *io.SectionReader, format pb.ChunkFormat) ([]Table, error) {
-	if format == Zip {
+	switch format {
+	case Zip:
 		return ListTables(file)
+	case JSONLines:
+		return []Table{{Format: JSONLines, Size: file.Size()}}, nil
 	}
 	return []Table{{Format: Parquet, Size: file.Size()}}, nil
 }
 
 // ReadTableSizes returns the rows of each Parquet table and the bytes of each JSON Lines
-// table, by Table.GetFileName. Any format but Zip stands for Parquet.
+// table, by Table.GetFileName.
 func ReadTableSizes(file *io.SectionReader, format pb.ChunkFormat) (map[string]int64, error) {
 	tables, err := listTablesOfFormat(file, format)
 	if err != nil {

@@ -46,6 +46,14 @@ func DescribeKeys(chunk *pb.ChunkSpec, keyField string) string {
 	return fmt.Sprintf("%s:%d:%d", cmp.Or(keyField, rows.DefaultKeyField), chunk.GetStart(), chunk.GetEnd())
 }
 
+// OmitUnvalidatedRoot makes the leader read an object that may have rows, unless its publisher has
+// validated those for its range and the key field of dataset. Only their holders would check them otherwise.
+func OmitUnvalidatedRoot(chunk *pb.ChunkSpec, dataset *pb.Dataset) {
+	if cmp.Or(chunk.GetFormat(), dataset.GetFormat()) != Opaque && chunk.GetValidatedKeys() != DescribeKeys(chunk, dataset.GetKeyField()) {
+		chunk.Root, chunk.Parts, chunk.PartsDigest = "", nil, ""
+	}
+}
+
 // Validator is an io.Writer that checks an object. Its result does not depend on how
 // the bytes are split among writes.
 type Validator struct {

@@ -32,14 +32,19 @@ func (s TableSizes) IsEmpty() bool {
 }
 
 // CompareWith returns an ErrShrink for the first table that has a Shrinkage. A missing table is a change of the schema instead.
-func (s TableSizes) CompareWith(former TableSizes) error {
+func (s TableSizes) CompareWith(former TableSizes) error { return s.compareTables(former, false) }
+
+// CompareRowsWith is CompareWith for sizes that count the rows of JSON Lines too.
+func (s TableSizes) CompareRowsWith(former TableSizes) error { return s.compareTables(former, true) }
+
+func (s TableSizes) compareTables(former TableSizes, areRowCounts bool) error {
 	for _, fileName := range slices.Sorted(maps.Keys(s)) {
 		shrinkages := New(s[fileName], nil).CompareWith(former[fileName])
 		if len(shrinkages) == 0 {
 			continue
 		}
 		found, err := shrinkages[0], shrinkages[0].BuildError()
-		if format.GetByExtension(fileName) == format.Parquet {
+		if areRowCounts || format.GetByExtension(fileName) == format.Parquet {
 			err = fmt.Errorf("only %.0f rows would replace all %.0f rows of the keys %d:%d, so %w", found.NewBytes, found.FormerBytes, found.Start, found.End, ErrShrink)
 		}
 		if name := strings.TrimSuffix(fileName, path.Ext(fileName)); name != "" {

@@ -147,7 +147,7 @@ func (c *Completer) describeContent(ctx context.Context, listed *pb.ChunkSpec, c
 	if chunk != nil && !IsCompletionOf(chunk, listed) {
 		return nil, fmt.Errorf("%w: it has size %d, sha256 %s and blake3 %s", errMismatch, chunk.Size, chunk.Sha256, chunk.Root)
 	}
-	if err == nil && (chunk.Format == format.JSONLines || chunk.Format == format.Zip) {
+	if err == nil && (chunk.Format == format.JSONLines || format.HasSchema(chunk.Format)) {
 		chunk.ValidatedKeys = format.DescribeKeys(chunk, c.KeyField)
 	}
 	if err != nil || !format.HasSchema(chunk.Format) {

@@ -18,7 +18,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file applies the leader's checks of Parquet and ZIP chunks before a submission.
+// This file applies the leader's checks of schemas and row counts before a submission.
 
 const (
 	maxConcurrentChunkChecks = 16
@@ -49,6 +49,8 @@ func (s *apiService) CheckChunks(ctx context.Context, request *pb.CheckChunksReq
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := reserveAnswerTime(ctx)
+	defer cancel()
 	failures := make([]error, len(checks))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentChunkChecks)
@@ -92,7 +94,7 @@ func (s *apiService) validateChunkCheck(ctx context.Context, request *pb.CheckCh
 	return s.authorizeAdditions(apicall.GetCaller(ctx), chunks)
 }
 
-// planChunkChecks omits the chunks that are visible, and those whose format has no schema.
+// planChunkChecks omits the chunks that are visible, opaque ones, and JSON Lines whose rows are not compared.
 func planChunkChecks(dataset catalog.Dataset, request *pb.CheckChunksRequest) (checks []schedulercore.ObjectCheck) {
 	// connected compares the sizes of the chunks that overlap the same removed ones.
 	var connected *schedulercore.TableCheck
@@ -101,14 +103,15 @@ func planChunkChecks(dataset catalog.Dataset, request *pb.CheckChunksRequest) (c
 		name, _, _ := strings.Cut(chunk.GetUrl(), "?")
 		chunk.Format = cmp.Or(chunk.GetFormat(), dataset.GetExpectedFormat(), format.GetByExtension(name))
 		removed := slices.Collect(dataset.IterateVisibleVersions(chunk.GetStart(), chunk.GetEnd()))
-		if !format.HasSchema(chunk.GetFormat()) || len(removed) == 1 && hasSameContents(removed[0].ToSpec(), chunk) {
+		comparesJSONRows := chunk.GetFormat() == format.JSONLines && len(removed) > 0 && !request.GetAllowShrink()
+		if !format.HasSchema(chunk.GetFormat()) && !comparesJSONRows || len(removed) == 1 && hasSameContents(removed[0].ToSpec(), chunk) {
 			continue
 		}
 		tables := &schedulercore.TableCheck{ValidatesKeys: true, StatedSchemaHash: chunk.GetSchemaHash()}
 		checks = append(checks, schedulercore.ObjectCheck{
 			StoredChunk: schedulercore.StoredChunk{Spec: chunk, KeyField: dataset.KeyField()}, NeedsRows: !request.GetAllowEmpty(), Tables: tables,
 		})
-		if !request.GetAllowSchemaChange() {
+		if !request.GetAllowSchemaChange() && !comparesJSONRows {
 			tables.RequireSchema(dataset, chunk.GetStart(), chunk.GetEnd())
 		}
 		if request.GetAllowShrink() || len(removed) == 0 {

@@ -23,6 +23,13 @@ import (
 // minCommitTime is the part of a call's timeout that the comparisons leave for the answer.
 const minCommitTime = 500 * time.Millisecond
 
+func reserveAnswerTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.WithDeadline(ctx, deadline.Add(-minCommitTime))
+	}
+	return context.WithCancel(ctx)
+}
+
 // checkSubmission implements submission.CheckFunc. It reads the origin only for an authorized request.
 func (s *apiService) checkSubmission(ctx context.Context, request *pb.ChangeRequest) error {
 	if err := s.checkChange(ctx, request); err != nil {
@@ -40,11 +47,8 @@ func (s *apiService) checkSmallerParquet(ctx context.Context, request *pb.Change
 	if len(checks) == 0 {
 		return nil
 	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-minCommitTime))
-		defer cancel()
-	}
+	ctx, cancel := reserveAnswerTime(ctx)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentChunkChecks)
 	for _, check := range checks {

@@ -75,6 +75,10 @@ func (c *Catalog) ResolveDeleteDataset(request *pb.DeleteDatasetRequest, author 
 			conflict, text := r.describeDecision(unseen[0])
 			return nil, r.newConflict(conflict, "%s"+noEffectText+"; to delete them, "+readAgainRemedy, text)
 		}
+		if pending := dataset.findPendingRange(keySet{allKeys}, 0).change; !pending.IsZero() && !request.GetCancelPending() {
+			return nil, r.newConflict(&pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_PENDING, Change: pending.id, Author: pending.author},
+				"dataset %q has the pending change %d%s"+noEffectText+"; wait for it, or set cancel_pending (--cancel-pending)", dataset.name, pending.id, describeAuthor(pending.author))
+		}
 	case dataset.previousDeletion != 0:
 		return nil, r.newConflict(&pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_INVALID_BASE, Snapshot: dataset.createdAt},
 			"dataset %q was created again after change %d deleted it"+noEffectText+"; to delete the new one, "+readAgainRemedy, dataset.name, dataset.previousDeletion)

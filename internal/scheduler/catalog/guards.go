@@ -76,9 +76,9 @@ func (v Version) WasVisible() bool {
 	return v.HasPublishedBytes() || !v.dataset.findTwin(v).IsZero()
 }
 
-// NeedsRowCheck extends AwaitsTableCheck to Parquet, for which only the leader delays the decision.
+// NeedsRowCheck extends AwaitsTableCheck to Parquet and JSON Lines, for which only the leader delays the decision.
 func (v Version) NeedsRowCheck() bool {
-	return v.phase == Pending && v.needsTableCheck && format.HasSchema(v.Format())
+	return v.phase == Pending && v.needsTableCheck && (format.HasSchema(v.Format()) || v.Format() == format.JSONLines)
 }
 
 // WasObjectOverwritten reports whether a visible chunk in the range of v has other bytes at its URL. v need not be in the catalog.

@@ -16,21 +16,17 @@ const maxListedVersions = 10
 // noEffectText follows the cause in the message of a conflict, unless the rest of the request is applied.
 const noEffectText = ". Nothing was changed"
 
-func (r *resolver) selectBase(requested contents, defaultBase uint64) error {
-	switch request := r.request; {
-	case request.GetBasedOn() != 0:
-		r.base = request.GetBasedOn()
+func (r *resolver) selectBase(defaultBase uint64) error {
+	if r.base = r.request.GetBasedOn(); r.base != 0 {
 		return r.validateBase()
-	default:
-		r.base = defaultBase
-		keys := requested.listKeys()
-		for _, id := range request.GetExpectedVersions() {
-			version := r.catalog.Version(id)
-			if !version.IsZero() && version.phase == Visible && version.dataset == r.dataset && len(selectOverlapping(keys, version.getKeys())) > 0 {
-				r.base = max(r.base, version.visibleFrom)
-			}
+	}
+	r.base = defaultBase
+	for _, id := range r.request.GetExpectedVersions() {
+		if version := r.catalog.Version(id); !version.IsZero() && version.phase == Visible && version.dataset == r.dataset {
+			r.seenVersions = append(r.seenVersions, version)
 		}
 	}
+	slices.SortFunc(r.seenVersions, compareStarts)
 	return nil
 }
 
@@ -85,7 +81,7 @@ func (r *resolver) checkStamps(compared difference) error {
 		}
 		return r.newDecisionConflict(conflict, text)
 	}
-	// The base of expected_versions can precede a cancellation, for which the upgrade has stored only a hash.
+	// An expected version can precede a cancellation, for which the upgrade has stored only a hash.
 	if r.request.GetBasedOn() != 0 || r.request.GetRevertChange() != 0 {
 		return nil
 	}

@@ -55,6 +55,8 @@ type resolver struct {
 	// isSeenChange is nil without after_changes. overwrittenStamps is disjoint and in key order. See seen_changes.go.
 	isSeenChange      map[uint64]bool
 	overwrittenStamps []stampedRange
+	// seenVersions are the expected ones of a request without a base, in key order. Each permits only its own keys.
+	seenVersions []Version
 	// supersededID is the pending change that the request cancels, or zero.
 	supersededID uint64
 	// revertedIDs holds, by start key, the versions that a revert restores and that were replaced before their join.
@@ -112,7 +114,7 @@ func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author 
 // resolveContents returns a change without an ID or, if an identical one is pending, one with only its ID and unstampedKeys.
 func (r *resolver) resolveContents(whole contents, defaultBase uint64) (Change, error) {
 	request := r.request
-	if err := cmp.Or(r.selectBase(whole, defaultBase), r.selectSeenChanges(whole), r.selectSuperseded(whole)); err != nil {
+	if err := cmp.Or(r.selectBase(defaultBase), r.selectSeenChanges(whole), r.selectSuperseded(whole)); err != nil {
 		return Change{}, err
 	}
 	var skipped omissions
@@ -187,7 +189,7 @@ func (r *resolver) compareWithVisible(requested contents) (result difference, er
 	}
 	change := Change{&changeRow{dataset: r.dataset, state: pb.ChangeState_CHANGE_STATE_PENDING, requestedKeys: requested.listKeys()}}
 	// A publisher does not choose the URL of an upload, and a manifest without a base asks for no move.
-	requiresURLs := r.request.GetRevertChange() != 0 || !r.request.GetNewObjects() && (r.base != 0 || r.isSeenChange != nil)
+	requiresURLs := r.request.GetRevertChange() != 0 || !r.request.GetNewObjects() && (r.base != 0 || r.hasSeenDecisions())
 	var moved []Version
 	isKept, hasTwin := map[Version]bool{}, map[Version]bool{}
 	for _, version := range requested.adds {

@@ -100,7 +100,8 @@ func (r *resolver) selectOverwrittenStamps(keys keySet) error {
 
 // findUnseenStamp returns a decision of the entry's keys that the request has not seen.
 func (r *resolver) findUnseenStamp(entry stampedRange) (unseen stampedRange, found bool) {
-	if entry.stamp.number <= r.base {
+	seen := selectOverlapping(r.seenVersions, entry.keyRange)
+	if entry.stamp.number <= r.base || len(seen) > 0 && entry.stamp.number <= seen[0].visibleFrom {
 		return stampedRange{}, false
 	} else if !r.isSeenChange[entry.stamp.change] {
 		return entry, true
@@ -123,10 +124,12 @@ func (r *resolver) listUnseenStamps(keys keySet) (unseen []stampedRange, visitCo
 	return unseen, visitCount
 }
 
-// getEffectBase returns pb.SubmitChange.Base. Seen changes have stamps above the request's base, so
+func (r *resolver) hasSeenDecisions() bool { return r.isSeenChange != nil || len(r.seenVersions) > 0 }
+
+// getEffectBase returns pb.SubmitChange.Base. Seen changes and versions have stamps above the request's base, so
 // the effect relies on its resolution, and is stale once any of its keys is decided again.
 func (r *resolver) getEffectBase() uint64 {
-	if r.isSeenChange != nil {
+	if r.hasSeenDecisions() {
 		return r.number
 	}
 	return r.base

@@ -33,12 +33,17 @@ func (c Change) listConnected(addition Version) (adds, removes []Version) {
 func (c Change) requireTableChecks() {
 	for index := 0; index < len(c.adds); index++ {
 		first := c.adds[index]
-		if !first.mayHaveSchema() {
+		if !first.mayHaveSchema() && first.Format() != format.JSONLines {
 			continue
 		}
+		isComparable := func(version Version) bool {
+			if first.Format() == format.JSONLines {
+				return version.Format() == format.JSONLines
+			}
+			return format.HasSchema(version.Format())
+		}
 		adds, removes := c.listConnected(first)
-		first.needsTableCheck = slices.ContainsFunc(removes, func(version Version) bool { return format.HasSchema(version.Format()) }) &&
-			!slices.EqualFunc(adds, removes, Version.hasContentsOf)
+		first.needsTableCheck = slices.ContainsFunc(removes, isComparable) && !slices.EqualFunc(adds, removes, Version.hasContentsOf)
 		index += len(adds) - 1 - slices.Index(adds, first)
 	}
 }

@@ -37,16 +37,20 @@ func (c *Checker) confirmDescribedObject(check schedulercore.ObjectCheck) *pb.Ob
 	if err != nil || !check.ReadsContents || check.IsBackground || check.DetectsFormat {
 		return nil
 	}
-	isAttested := c.isObjectAttested(check.Spec)
+	isAttested := c.isObjectAttested(check.Spec, check.NeedsSHA256)
 	if !isAttested && (check.NeedsSHA256 || !c.matchesRoot(check.Spec, root)) {
 		return nil
 	}
-	return &pb.ObjectReport{Version: check.Version, State: catalog.ObjectVerified, Root: root[:], Format: check.Spec.GetFormat(), Sha256Valid: isAttested}
+	return &pb.ObjectReport{Version: check.Version, State: catalog.ObjectVerified, Root: root[:], Format: check.Spec.GetFormat(), Sha256Valid: check.NeedsSHA256}
 }
 
-func (c *Checker) isObjectAttested(object *pb.ChunkSpec) bool {
+// isObjectAttested accepts no CRC if needsSHA256 is set, because only the publisher connects that with the SHA-256.
+func (c *Checker) isObjectAttested(object *pb.ChunkSpec, needsSHA256 bool) bool {
 	if object.GetOriginChecksum() == 0 {
 		return false
+	}
+	if needsSHA256 {
+		object = &pb.ChunkSpec{Url: object.GetUrl(), Size: object.GetSize(), Sha256: object.GetSha256()}
 	}
 	ctx, cancel := context.WithTimeout(c.process.Context, c.process.GetTimeout())
 	defer cancel()

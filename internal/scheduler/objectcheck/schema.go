@@ -112,11 +112,19 @@ func (c *Checker) readReferenceSchema(ctx context.Context, reference schedulerco
 // CheckDescription applies the guards of check to a chunk that is not yet in the origin.
 func (c *Checker) CheckDescription(ctx context.Context, check schedulercore.ObjectCheck, description *pb.TableDescription) error {
 	schema := format.Schema(description.GetColumns())
-	if schema.EstimateSize() > format.MaxSchemaSize || len(description.GetTableSizes()) > format.MaxTableCount {
+	if schema.EstimateSize() > format.MaxSchemaSize || max(len(description.GetTableSizes()), len(description.GetJsonRowCounts())) > format.MaxTableCount {
 		return fmt.Errorf("%w: its description exceeds %d MiB of columns, or %d tables", errOtherContents, format.MaxSchemaSize>>20, format.MaxTableCount)
 	}
-	if _, err := c.checkSchema(ctx, check.Tables, func() (format.Schema, error) { return schema, nil }); err != nil {
-		return err
+	if format.HasSchema(check.Spec.GetFormat()) {
+		if _, err := c.checkSchema(ctx, check.Tables, func() (format.Schema, error) { return schema, nil }); err != nil {
+			return err
+		}
+		if err := c.compareTableSizes(ctx, check, func() (map[string]int64, error) { return description.GetTableSizes(), nil }); err != nil {
+			return err
+		}
 	}
-	return c.compareTableSizes(ctx, check, func() (map[string]int64, error) { return description.GetTableSizes(), nil })
+	if len(description.GetJsonRowCounts()) == 0 {
+		return nil
+	}
+	return c.compareJSONRows(ctx, check, description)
 }

@@ -53,8 +53,12 @@ func readReference[Result any](ctx context.Context, c *Checker, reference schedu
 	if err == nil || format.IsInvalid(err) && reference.SchemaHash == 0 {
 		return result, nil
 	}
+	return result, newReferenceError(reference, remedy, err)
+}
+
+func newReferenceError(reference schedulercore.Reference, remedy string, err error) *referenceError {
 	kind := origin.GetKind(err)
-	return result, &referenceError{
+	return &referenceError{
 		message: fmt.Sprintf("it cannot be compared with chunk %d:%d; repair that chunk's object, or %s: %s",
 			reference.Spec.GetStart(), reference.Spec.GetEnd(), remedy, err.Error()),
 		isDefinite: reference.HasWrongObject || format.IsInvalid(err) || kind == origin.KindObject || kind == origin.KindAccess,
@@ -63,6 +67,11 @@ func readReference[Result any](ctx context.Context, c *Checker, reference schedu
 
 // CheckTables applies check.Tables to the object of check.Spec, and records what has passed in report.
 func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
+	if check.Spec.GetFormat() == format.JSONLines {
+		err := c.compareJSONRows(ctx, check, nil)
+		report.FootersValid = err == nil
+		return err
+	}
 	object, err := c.openObject(ctx, check.Spec)
 	if err != nil {
 		return err
@@ -91,6 +100,11 @@ func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectChe
 	}
 	if err := c.compareTableSizes(ctx, check, func() (map[string]int64, error) { return format.ReadTableSizes(file, chunkFormat) }); err != nil {
 		return err
+	}
+	if chunkFormat == format.Zip {
+		if err := c.compareJSONRows(ctx, check, nil); err != nil {
+			return err
+		}
 	}
 	report.FootersValid, report.JsonTablesValid = tables.ValidatesKeys, tables.ValidatesKeys && tables.ReadsJSONTables
 	report.AcceptedSchema = &pb.AcceptSchema{Version: check.Version, SchemaHash: hash, HadReferences: len(tables.RemovedSchemas)+len(tables.NeighborSchemas) > 0}

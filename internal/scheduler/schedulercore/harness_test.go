@@ -23,6 +23,10 @@ import (
 
 // harness is the driver of one core, with default settings and scripted workers.
 type harness struct {
+	// rowChecks compare the rows of JSON Lines, and pass at once. With holdsRowChecks, they are in checks instead.
+	rowChecks      []schedulercore.ObjectCheck
+	holdsRowChecks bool
+
 	t       *testing.T
 	core    *schedulercore.Core
 	machine *schedulercore.Machine
@@ -181,7 +185,13 @@ func (h *harness) answerProbe(probe schedulercore.Probe) error {
 	return errors.New("connection refused")
 }
 
-func (h *harness) CheckObject(check schedulercore.ObjectCheck) { h.checks = append(h.checks, check) }
+func (h *harness) CheckObject(check schedulercore.ObjectCheck) {
+	if check.Tables != nil && check.Spec.GetFormat() == jsonLines && !check.ReadsContents && !h.holdsRowChecks {
+		h.rowChecks = append(h.rowChecks, check)
+	} else {
+		h.checks = append(h.checks, check)
+	}
+}
 
 func (h *harness) AuditWorker(audit schedulercore.Audit) { h.audits = append(h.audits, audit) }
 
@@ -242,6 +252,9 @@ func (h *harness) runFor(duration time.Duration) {
 			h.apply(h.proposals[0])
 		}
 		h.sendDueReports()
+		for ; len(h.rowChecks) > 0; h.rowChecks = h.rowChecks[1:] {
+			h.core.ObjectChecked(&pb.ObjectReport{Version: h.rowChecks[0].Version, State: catalog.ObjectPresent, FootersValid: true}, h.now)
+		}
 		for ; len(h.probes) > 0; h.probes = h.probes[1:] {
 			h.core.ProbeFinished(h.probes[0], h.answerProbe(h.probes[0]), h.now)
 		}

@@ -17,7 +17,7 @@ import (
 type validations uint8
 
 const (
-	// validationOfFooters covers the keys, the rows and the schema of a Parquet or ZIP chunk.
+	// validationOfFooters covers the keys, the rows and the schema of a Parquet or ZIP chunk, and the row count of a JSON Lines correction.
 	validationOfFooters validations = 1 << iota
 	// validationOfJSONTables replaces holders that do not read a ZIP chunk as tables.
 	validationOfJSONTables
@@ -25,7 +25,7 @@ const (
 	validationOfSHA256
 )
 
-// TableCheck has the guards of an added Parquet or ZIP chunk.
+// TableCheck has the guards of an added chunk. For JSON Lines, only AddedChunks and RemovedChunks apply.
 type TableCheck struct {
 	// ValidatesKeys requests format.ValidateKeys, with the argument ReadsJSONTables.
 	ValidatesKeys, ReadsJSONTables bool
@@ -89,7 +89,7 @@ func (l *leader) describeTableCheck(task *objectTask) *TableCheck {
 }
 
 func mayNeedValidation(version placement.Version) bool {
-	return version.Phase() == catalog.Pending && (version.HasParts() || format.HasSchema(version.Format()))
+	return version.Phase() == catalog.Pending && (version.HasParts() || format.HasSchema(version.Format()) || version.NeedsRowCheck())
 }
 
 func (t *objectTask) listMissingValidations() (needed validations) {
@@ -99,6 +99,9 @@ func (t *objectTask) listMissingValidations() (needed validations) {
 	}
 	if version.HasParts() && !version.HasPublishedBytes() {
 		needed |= validationOfSHA256
+	}
+	if version.Format() == format.JSONLines && version.NeedsRowCheck() {
+		needed |= validationOfFooters
 	}
 	// The step that records a detected format can also decide the change.
 	if chunkFormat := cmp.Or(version.Format(), t.report.GetFormat()); format.HasSchema(chunkFormat) && !version.WasVisible() {

@@ -111,9 +111,17 @@ func (l *leader) observeObject(version placement.Version) {
 	}
 }
 
-// needsObjectHash does not let a former version's check stand for an object that a correction has overwritten.
+// maxHashedUndoBytes is the largest revert or restore that waits for the hashes of its imported objects, for a few
+// seconds. A larger one could keep wrong rows visible for hours, so its objects are hashed after its publication.
+const maxHashedUndoBytes = 1 << 30
+
+// needsObjectHash does not let a former version's check stand for an object that may have been overwritten since.
 func (l *leader) needsObjectHash(version placement.Version) bool {
-	return l.state.NeedsObjectHash(version) || version.Object() == catalog.ObjectUnchecked && version.ReplacesOtherBytesAtItsURL()
+	if version.Object() != catalog.ObjectUnchecked {
+		return false
+	}
+	isSmallUndo := version.Phase() == catalog.Pending && version.HasPublishedBytes() && version.Change().AddedBytes() <= maxHashedUndoBytes
+	return isSmallUndo || l.state.NeedsObjectHash(version) || version.ReplacesOtherBytesAtItsURL()
 }
 
 func (l *leader) needsPendingContents(task *objectTask) bool {

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apicall"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
 	"github.com/fathom-archive/chunksched/internal/scheduler/calllimit"
@@ -55,6 +56,7 @@ type Request interface {
 	apicall.ChangeRequest
 	GetDryRun() bool
 	GetAllowShrink() bool
+	GetValidatedRoots() bool
 }
 
 // SubmitChanges answers each request, in order.
@@ -116,6 +118,9 @@ func (s *Submitter) checkRequests(ctx context.Context, message Request, requests
 		if !message.GetDryRun() {
 			checked.call.ReceiptKey = computeReceiptKey(author, message.GetCallId(), index, request)
 		}
+		if !message.GetValidatedRoots() {
+			s.omitUnvalidatedRoots(request)
+		}
 		if err := cmp.Or(s.checkRequest(ctx, request), clusterErr); err != nil {
 			if checked.checkErr = apierror.ConvertToRefusal(err); checked.checkErr == nil {
 				return nil, err
@@ -124,4 +129,16 @@ func (s *Submitter) checkRequests(ctx context.Context, message Request, requests
 		submissions[index] = checked
 	}
 	return submissions, nil
+}
+
+func (s *Submitter) omitUnvalidatedRoots(request *pb.ChangeRequest) {
+	var definition *pb.Dataset
+	view := s.driver.Lock()
+	if dataset := view.Catalog().Dataset(request.GetDataset()); !dataset.IsZero() {
+		definition = dataset.ToProto()
+	}
+	view.Unlock()
+	for _, chunk := range request.GetAdd() {
+		format.OmitUnvalidatedRoot(chunk, definition)
+	}
 }

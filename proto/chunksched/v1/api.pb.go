@@ -388,8 +388,10 @@ type DeleteDatasetRequest struct {
 	BasedOn uint64 `protobuf:"varint,6,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
 	// Use it instead of name with based_on. A leader of v0.4.0 ignores both fields, and then finds no dataset to delete.
 	ConditionalName string `protobuf:"bytes,7,opt,name=conditional_name,json=conditionalName,proto3" json:"conditional_name,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With based_on, a pending change is a conflict unless this is set, because no snapshot shows it.
+	CancelPending bool `protobuf:"varint,8,opt,name=cancel_pending,json=cancelPending,proto3" json:"cancel_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteDatasetRequest) Reset() {
@@ -462,6 +464,13 @@ func (x *DeleteDatasetRequest) GetConditionalName() string {
 		return x.ConditionalName
 	}
 	return ""
+}
+
+func (x *DeleteDatasetRequest) GetCancelPending() bool {
+	if x != nil {
+		return x.CancelPending
+	}
+	return false
 }
 
 type DeleteDatasetResponse struct {
@@ -698,7 +707,9 @@ type TableDescription struct {
 	// As in CheckSchemaRequest.
 	Columns map[string]string `protobuf:"bytes,1,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The rows of each NAME.parquet, and the bytes of each NAME.jsonl. A Parquet chunk has an empty NAME.
-	TableSizes    map[string]int64 `protobuf:"bytes,2,rep,name=table_sizes,json=tableSizes,proto3" json:"table_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	TableSizes map[string]int64 `protobuf:"bytes,2,rep,name=table_sizes,json=tableSizes,proto3" json:"table_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The rows of each NAME.jsonl. A JSON Lines chunk has an empty NAME.
+	JsonRowCounts map[string]int64 `protobuf:"bytes,3,rep,name=json_row_counts,json=jsonRowCounts,proto3" json:"json_row_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +754,13 @@ func (x *TableDescription) GetColumns() map[string]string {
 func (x *TableDescription) GetTableSizes() map[string]int64 {
 	if x != nil {
 		return x.TableSizes
+	}
+	return nil
+}
+
+func (x *TableDescription) GetJsonRowCounts() map[string]int64 {
+	if x != nil {
+		return x.JsonRowCounts
 	}
 	return nil
 }
@@ -1647,9 +1665,11 @@ type SubmitChangeRequest struct {
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Sets ChangeRequest.allow_shrink.
-	AllowShrink   bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowShrink bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
+	// The caller has validated the rows of each chunk that has a root. That replaces ChunkSpec.validated_keys, which a leader of v0.4.0 refuses.
+	ValidatedRoots bool `protobuf:"varint,21,opt,name=validated_roots,json=validatedRoots,proto3" json:"validated_roots,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmitChangeRequest) Reset() {
@@ -1717,6 +1737,13 @@ func (x *SubmitChangeRequest) GetAllowShrink() bool {
 	return false
 }
 
+func (x *SubmitChangeRequest) GetValidatedRoots() bool {
+	if x != nil {
+		return x.ValidatedRoots
+	}
+	return false
+}
+
 type SubmitChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
@@ -1771,9 +1798,11 @@ type SubmitChangesRequest struct {
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Sets ChangeRequest.allow_shrink of each change.
-	AllowShrink   bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowShrink bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
+	// As in SubmitChangeRequest.
+	ValidatedRoots bool `protobuf:"varint,21,opt,name=validated_roots,json=validatedRoots,proto3" json:"validated_roots,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmitChangesRequest) Reset() {
@@ -1837,6 +1866,13 @@ func (x *SubmitChangesRequest) GetClusterId() string {
 func (x *SubmitChangesRequest) GetAllowShrink() bool {
 	if x != nil {
 		return x.AllowShrink
+	}
+	return false
+}
+
+func (x *SubmitChangesRequest) GetValidatedRoots() bool {
+	if x != nil {
+		return x.ValidatedRoots
 	}
 	return false
 }
@@ -5177,14 +5213,15 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\vDatasetInfo\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
-	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytesJ\x04\b\x04\x10\x05\"\xf6\x01\n" +
+	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytesJ\x04\b\x04\x10\x05\"\x9d\x02\n" +
 	"\x14DeleteDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
 	"\rprevious_call\x18\x04 \x01(\x06R\fpreviousCall\x12,\n" +
 	"\x0fprevious_change\x18\x05 \x01(\x04H\x00R\x0epreviousChange\x88\x01\x01\x12\x19\n" +
 	"\bbased_on\x18\x06 \x01(\x04R\abasedOn\x12)\n" +
-	"\x10conditional_name\x18\a \x01(\tR\x0fconditionalNameB\x12\n" +
+	"\x10conditional_name\x18\a \x01(\tR\x0fconditionalName\x12%\n" +
+	"\x0ecancel_pending\x18\b \x01(\bR\rcancelPendingB\x12\n" +
 	"\x10_previous_changeJ\x04\b\x03\x10\x04\"F\n" +
 	"\x15DeleteDatasetResponse\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xe1\x01\n" +
@@ -5203,15 +5240,19 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
 	"allowEmpty\x12!\n" +
 	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12.\n" +
-	"\x13allow_schema_change\x18\x06 \x01(\bR\x11allowSchemaChange\"\xa7\x02\n" +
+	"\x13allow_schema_change\x18\x06 \x01(\bR\x11allowSchemaChange\"\xc5\x03\n" +
 	"\x10TableDescription\x12F\n" +
 	"\acolumns\x18\x01 \x03(\v2,.chunksched.v1.TableDescription.ColumnsEntryR\acolumns\x12P\n" +
 	"\vtable_sizes\x18\x02 \x03(\v2/.chunksched.v1.TableDescription.TableSizesEntryR\n" +
-	"tableSizes\x1a:\n" +
+	"tableSizes\x12Z\n" +
+	"\x0fjson_row_counts\x18\x03 \x03(\v22.chunksched.v1.TableDescription.JsonRowCountsEntryR\rjsonRowCounts\x1a:\n" +
 	"\fColumnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a=\n" +
 	"\x0fTableSizesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a@\n" +
+	"\x12JsonRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"@\n" +
 	"\x13CheckChunksResponse\x12)\n" +
@@ -5282,23 +5323,25 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x13GetSnapshotResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xd1\x01\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xfa\x01\n" +
 	"\x13SubmitChangeRequest\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x06change\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
 	"\acall_id\x18\x03 \x01(\tR\x06callId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
-	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrinkJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15\"E\n" +
+	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12'\n" +
+	"\x0fvalidated_roots\x18\x15 \x01(\bR\x0evalidatedRootsJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15\"E\n" +
 	"\x14SubmitChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xce\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xf7\x01\n" +
 	"\x14SubmitChangesRequest\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\achanges\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
 	"\acall_id\x18\x03 \x01(\tR\x06callId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
-	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrinkJ\x04\b\x06\x10\tJ\x04\b\x14\x10\x15\"N\n" +
+	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12'\n" +
+	"\x0fvalidated_roots\x18\x15 \x01(\bR\x0evalidatedRootsJ\x04\b\x06\x10\tJ\x04\b\x14\x10\x15\"N\n" +
 	"\x15SubmitChangesResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.chunksched.v1.SubmitResultR\aresults\"\x88\x01\n" +
 	"\fSubmitResult\x12-\n" +
@@ -5617,7 +5660,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),     // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),    // 1: chunksched.v1.CreateDatasetResponse
@@ -5699,161 +5742,163 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	nil,                              // 77: chunksched.v1.CheckSchemaRequest.ColumnsEntry
 	nil,                              // 78: chunksched.v1.TableDescription.ColumnsEntry
 	nil,                              // 79: chunksched.v1.TableDescription.TableSizesEntry
-	nil,                              // 80: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                  // 81: chunksched.v1.Dataset
-	(*Change)(nil),                   // 82: chunksched.v1.Change
-	(*KeyRange)(nil),                 // 83: chunksched.v1.KeyRange
-	(*ChunkSpec)(nil),                // 84: chunksched.v1.ChunkSpec
-	(*ChangeRequest)(nil),            // 85: chunksched.v1.ChangeRequest
-	(*Conflict)(nil),                 // 86: chunksched.v1.Conflict
-	(Liveness)(0),                    // 87: chunksched.v1.Liveness
-	(ReplicaState)(0),                // 88: chunksched.v1.ReplicaState
-	(Reason)(0),                      // 89: chunksched.v1.Reason
-	(*WorkerSpec)(nil),               // 90: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),             // 91: chunksched.v1.WorkerStatus
-	(*Settings)(nil),                 // 92: chunksched.v1.Settings
-	(*RevokeOperatorRequest)(nil),    // 93: chunksched.v1.RevokeOperatorRequest
-	(*CreateInvitationRequest)(nil),  // 94: chunksched.v1.CreateInvitationRequest
-	(*ListInvitationsRequest)(nil),   // 95: chunksched.v1.ListInvitationsRequest
-	(*RevokeInvitationRequest)(nil),  // 96: chunksched.v1.RevokeInvitationRequest
-	(*GetUsageRequest)(nil),          // 97: chunksched.v1.GetUsageRequest
-	(*RevokeOperatorResponse)(nil),   // 98: chunksched.v1.RevokeOperatorResponse
-	(*CreateInvitationResponse)(nil), // 99: chunksched.v1.CreateInvitationResponse
-	(*ListInvitationsResponse)(nil),  // 100: chunksched.v1.ListInvitationsResponse
-	(*RevokeInvitationResponse)(nil), // 101: chunksched.v1.RevokeInvitationResponse
-	(*GetUsageResponse)(nil),         // 102: chunksched.v1.GetUsageResponse
+	nil,                              // 80: chunksched.v1.TableDescription.JsonRowCountsEntry
+	nil,                              // 81: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                  // 82: chunksched.v1.Dataset
+	(*Change)(nil),                   // 83: chunksched.v1.Change
+	(*KeyRange)(nil),                 // 84: chunksched.v1.KeyRange
+	(*ChunkSpec)(nil),                // 85: chunksched.v1.ChunkSpec
+	(*ChangeRequest)(nil),            // 86: chunksched.v1.ChangeRequest
+	(*Conflict)(nil),                 // 87: chunksched.v1.Conflict
+	(Liveness)(0),                    // 88: chunksched.v1.Liveness
+	(ReplicaState)(0),                // 89: chunksched.v1.ReplicaState
+	(Reason)(0),                      // 90: chunksched.v1.Reason
+	(*WorkerSpec)(nil),               // 91: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),             // 92: chunksched.v1.WorkerStatus
+	(*Settings)(nil),                 // 93: chunksched.v1.Settings
+	(*RevokeOperatorRequest)(nil),    // 94: chunksched.v1.RevokeOperatorRequest
+	(*CreateInvitationRequest)(nil),  // 95: chunksched.v1.CreateInvitationRequest
+	(*ListInvitationsRequest)(nil),   // 96: chunksched.v1.ListInvitationsRequest
+	(*RevokeInvitationRequest)(nil),  // 97: chunksched.v1.RevokeInvitationRequest
+	(*GetUsageRequest)(nil),          // 98: chunksched.v1.GetUsageRequest
+	(*RevokeOperatorResponse)(nil),   // 99: chunksched.v1.RevokeOperatorResponse
+	(*CreateInvitationResponse)(nil), // 100: chunksched.v1.CreateInvitationResponse
+	(*ListInvitationsResponse)(nil),  // 101: chunksched.v1.ListInvitationsResponse
+	(*RevokeInvitationResponse)(nil), // 102: chunksched.v1.RevokeInvitationResponse
+	(*GetUsageResponse)(nil),         // 103: chunksched.v1.GetUsageResponse
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	81,  // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	81,  // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	81,  // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	81,  // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	82,  // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	82,  // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	82,  // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	82,  // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,   // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	81,  // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
-	82,  // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
-	83,  // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
+	82,  // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	83,  // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
+	84,  // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
 	77,  // 8: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
-	84,  // 9: chunksched.v1.CheckChunksRequest.chunks:type_name -> chunksched.v1.ChunkSpec
+	85,  // 9: chunksched.v1.CheckChunksRequest.chunks:type_name -> chunksched.v1.ChunkSpec
 	12,  // 10: chunksched.v1.CheckChunksRequest.description:type_name -> chunksched.v1.TableDescription
 	78,  // 11: chunksched.v1.TableDescription.columns:type_name -> chunksched.v1.TableDescription.ColumnsEntry
 	79,  // 12: chunksched.v1.TableDescription.table_sizes:type_name -> chunksched.v1.TableDescription.TableSizesEntry
-	18,  // 13: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
-	23,  // 14: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	80,  // 15: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	85,  // 16: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	82,  // 17: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	85,  // 18: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	32,  // 19: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	82,  // 20: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	86,  // 21: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
-	82,  // 22: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	82,  // 23: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	82,  // 24: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	83,  // 25: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	41,  // 26: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	83,  // 27: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	84,  // 28: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	42,  // 29: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	41,  // 30: chunksched.v1.ChunkInfo.parts:type_name -> chunksched.v1.ChunkInfo
-	87,  // 31: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	88,  // 32: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	89,  // 33: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	41,  // 34: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	52,  // 35: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	51,  // 36: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	49,  // 37: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	50,  // 38: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	48,  // 39: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
-	47,  // 40: chunksched.v1.GetStatusResponse.parts:type_name -> chunksched.v1.PartsStatus
-	52,  // 41: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	52,  // 42: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	57,  // 43: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	58,  // 44: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	90,  // 45: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	91,  // 46: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	92,  // 47: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	92,  // 48: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	92,  // 49: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	82,  // 50: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
-	0,   // 51: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,   // 52: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,   // 53: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,   // 54: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	19,  // 55: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	21,  // 56: chunksched.v1.SchedulerService.ConfirmUpload:input_type -> chunksched.v1.ConfirmUploadRequest
-	24,  // 57: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	14,  // 58: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	9,   // 59: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
-	11,  // 60: chunksched.v1.SchedulerService.CheckChunks:input_type -> chunksched.v1.CheckChunksRequest
-	16,  // 61: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	26,  // 62: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
-	28,  // 63: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	30,  // 64: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	33,  // 65: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	35,  // 66: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	37,  // 67: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	39,  // 68: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	43,  // 69: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	45,  // 70: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	53,  // 71: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	55,  // 72: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	59,  // 73: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	61,  // 74: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	63,  // 75: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	93,  // 76: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
-	94,  // 77: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
-	95,  // 78: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
-	96,  // 79: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
-	97,  // 80: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
-	65,  // 81: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	67,  // 82: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	69,  // 83: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	71,  // 84: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	73,  // 85: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	75,  // 86: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
-	75,  // 87: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
-	1,   // 88: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,   // 89: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,   // 90: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,   // 91: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	20,  // 92: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	22,  // 93: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
-	25,  // 94: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	15,  // 95: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	10,  // 96: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
-	13,  // 97: chunksched.v1.SchedulerService.CheckChunks:output_type -> chunksched.v1.CheckChunksResponse
-	17,  // 98: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	27,  // 99: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	29,  // 100: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	31,  // 101: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	34,  // 102: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	36,  // 103: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	38,  // 104: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	40,  // 105: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	44,  // 106: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	46,  // 107: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	54,  // 108: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	56,  // 109: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	60,  // 110: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	62,  // 111: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	64,  // 112: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	98,  // 113: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
-	99,  // 114: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
-	100, // 115: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
-	101, // 116: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
-	102, // 117: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
-	66,  // 118: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	68,  // 119: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	70,  // 120: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	72,  // 121: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	74,  // 122: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	76,  // 123: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
-	76,  // 124: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
-	88,  // [88:125] is the sub-list for method output_type
-	51,  // [51:88] is the sub-list for method input_type
-	51,  // [51:51] is the sub-list for extension type_name
-	51,  // [51:51] is the sub-list for extension extendee
-	0,   // [0:51] is the sub-list for field type_name
+	80,  // 13: chunksched.v1.TableDescription.json_row_counts:type_name -> chunksched.v1.TableDescription.JsonRowCountsEntry
+	18,  // 14: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
+	23,  // 15: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
+	81,  // 16: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	86,  // 17: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	83,  // 18: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	86,  // 19: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	32,  // 20: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	83,  // 21: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	87,  // 22: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
+	83,  // 23: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	83,  // 24: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	83,  // 25: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	84,  // 26: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	41,  // 27: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	84,  // 28: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	85,  // 29: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	42,  // 30: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	41,  // 31: chunksched.v1.ChunkInfo.parts:type_name -> chunksched.v1.ChunkInfo
+	88,  // 32: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	89,  // 33: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	90,  // 34: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	41,  // 35: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	52,  // 36: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	51,  // 37: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	49,  // 38: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	50,  // 39: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	48,  // 40: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
+	47,  // 41: chunksched.v1.GetStatusResponse.parts:type_name -> chunksched.v1.PartsStatus
+	52,  // 42: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	52,  // 43: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	57,  // 44: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	58,  // 45: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	91,  // 46: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	92,  // 47: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	93,  // 48: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	93,  // 49: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	93,  // 50: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	83,  // 51: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
+	0,   // 52: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,   // 53: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,   // 54: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,   // 55: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	19,  // 56: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	21,  // 57: chunksched.v1.SchedulerService.ConfirmUpload:input_type -> chunksched.v1.ConfirmUploadRequest
+	24,  // 58: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	14,  // 59: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	9,   // 60: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
+	11,  // 61: chunksched.v1.SchedulerService.CheckChunks:input_type -> chunksched.v1.CheckChunksRequest
+	16,  // 62: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	26,  // 63: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
+	28,  // 64: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	30,  // 65: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	33,  // 66: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	35,  // 67: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	37,  // 68: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	39,  // 69: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	43,  // 70: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	45,  // 71: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	53,  // 72: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	55,  // 73: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	59,  // 74: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	61,  // 75: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	63,  // 76: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	94,  // 77: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
+	95,  // 78: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
+	96,  // 79: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
+	97,  // 80: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
+	98,  // 81: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
+	65,  // 82: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	67,  // 83: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	69,  // 84: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	71,  // 85: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	73,  // 86: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	75,  // 87: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
+	75,  // 88: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
+	1,   // 89: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,   // 90: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,   // 91: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,   // 92: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	20,  // 93: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	22,  // 94: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
+	25,  // 95: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	15,  // 96: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	10,  // 97: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
+	13,  // 98: chunksched.v1.SchedulerService.CheckChunks:output_type -> chunksched.v1.CheckChunksResponse
+	17,  // 99: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	27,  // 100: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	29,  // 101: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	31,  // 102: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	34,  // 103: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	36,  // 104: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	38,  // 105: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	40,  // 106: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	44,  // 107: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	46,  // 108: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	54,  // 109: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	56,  // 110: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	60,  // 111: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	62,  // 112: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	64,  // 113: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	99,  // 114: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
+	100, // 115: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
+	101, // 116: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
+	102, // 117: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
+	103, // 118: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
+	66,  // 119: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	68,  // 120: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	70,  // 121: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	72,  // 122: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	74,  // 123: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	76,  // 124: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
+	76,  // 125: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
+	89,  // [89:126] is the sub-list for method output_type
+	52,  // [52:89] is the sub-list for method input_type
+	52,  // [52:52] is the sub-list for extension type_name
+	52,  // [52:52] is the sub-list for extension extendee
+	0,   // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -5872,7 +5917,7 @@ func file_chunksched_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   81,
+			NumMessages:   82,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

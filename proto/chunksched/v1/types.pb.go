@@ -792,7 +792,7 @@ type ChunkSpec struct {
 	Format ChunkFormat `protobuf:"varint,6,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
 	// The root of the Merkle tree, which is the BLAKE3 hash: 64 hexadecimal digits.
 	// If it is empty, the leader reads and validates the object before the change becomes visible.
-	// So state it only for JSON rows that you have validated.
+	// Unless the format is opaque, the root is ignored without validated_keys.
 	Root string `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	// Optional: builds the same bytes from versions that workers already hold.
 	Patch *Patch `protobuf:"bytes,8,opt,name=patch,proto3" json:"patch,omitempty"`
@@ -806,7 +806,7 @@ type ChunkSpec struct {
 	OriginChecksum uint64 `protobuf:"fixed64,103,opt,name=origin_checksum,json=originChecksum,proto3" json:"origin_checksum,omitempty"`
 	// Optional, from `chunk manifest`: identifies the schema of a Parquet or ZIP file. The leader verifies it.
 	SchemaHash uint64 `protobuf:"fixed64,170,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
-	// KEY_FIELD:START:END, if the publisher has validated the object's rows for those. Only package client reads it.
+	// KEY_FIELD:START:END, if the publisher has validated the object's rows for those.
 	ValidatedKeys string `protobuf:"bytes,171,opt,name=validated_keys,json=validatedKeys,proto3" json:"validated_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1525,7 +1525,7 @@ type ChangeRequest struct {
 	// request is refused if one differs from the format of the dataset.
 	DetectedFormats bool `protobuf:"varint,22,opt,name=detected_formats,json=detectedFormats,proto3" json:"detected_formats,omitempty"`
 	// If not empty, exactly these visible versions must be the ones removed. The single value 0
-	// requires that nothing is removed. Without based_on, the base is the snapshot that published them.
+	// requires that nothing is removed. Without based_on, the base of each one's keys is the snapshot that published it.
 	ExpectedVersions []uint64       `protobuf:"varint,5,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
 	Priority         ChangePriority `protobuf:"varint,6,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
 	// Permits the URL of another cluster's upload. It sets no base, because a request can arrive after a later change.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/chunk/patch"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/chunkdata"
@@ -65,6 +66,7 @@ func (p *Publisher) describeObject(ctx context.Context, object *chunkdata.Object
 		return fmt.Errorf("describe object %d: %w", object.Object, err)
 	}
 	proto.Merge(spec, described)
+	spec.ValidatedKeys = format.DescribeKeys(spec, "key")
 	if object.Base == nil {
 		return nil
 	}

@@ -1,0 +1,17 @@
+# Few long rows replaced many short ones without a flag
+
+**Found by** a developer (a model), who compared the shrink guard with its rule.
+
+**Symptom.** 2 JSON Lines rows replaced 10 without `--allow-shrink`, because they had more bytes.
+
+**Cause.** The catalog has no row count, and JSON Lines has no footer.
+
+**Fix.** Before the decision, and for a dry run, the leader counts the rows of both objects, and of a ZIP chunk's JSON Lines tables. Above 4 MiB it takes 64 ranges of 64 KiB, and bounds the count by four standard errors. Unless the lower bound of the new rows is half the upper bound of the old ones, it reads both objects whole. So every refusal rests on exact counts.
+
+**Rejected.** Reading both objects always: a patch of a 500 MB chunk would cost the leader 1 GB. A stored count: no published chunk has one.
+
+**Limits.** A sample misses rows that lie between two ranges, in under 1.6% of the bytes, and much denser than elsewhere. The comparison of bytes stays, and is the only one for a replaced object that is lost or overwritten, so that its correction needs no flag.
+
+**Cost.** 8 MiB in 128 requests for a correction, beside the downloads, and 4 MiB more before the upload of a put. If the lengths of the rows vary widely, the leader reads both objects. A correction waits while no scheduler reaches the origin, and fails after 30 cycles in which only the replaced object gets no answer.
+
+**Tests.** `TestShrinkGuardComparesTheRowsOfJSONLines`, `TestImportComparesTheRowsOfSmallAndLargeJSONLines`, `TestPutComparesTheRowsOfJSONLinesAndOfJSONTables`, `TestEachLeaderComparesJSONRowsBeforeTheDecision`, `TestBoundsOfASampleEncloseTheRowCount`.
