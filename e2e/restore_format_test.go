@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,13 +13,13 @@ func TestUndoingARestoreReturnsTheFormat(t *testing.T) {
 	w.startWithRows(1, 1, "cycle=100ms")
 	w.runCommand("backup rows.backup")
 	w.runCommand("dataset delete events --wait")
-	w.runCommand("dataset create events --replicas 1 --format opaque")
+	w.runCommand("dataset create events --replicas 1")
 	w.writeFile("chunk.bin", "no rows")
-	w.runCommand("chunk put events chunk.bin --range 0:100 --wait")
+	w.runCommand("chunk put events chunk.bin --range 0:100 --format opaque --wait")
 	w.runCommand("backup opaque.backup")
 	restoreRows := func(flags string) (changeID string) {
 		output := w.runCommand("restore rows.backup %s", flags)
-		assert.Contains(t, w.runCommand("dataset list"), "jsonl")
+		assert.Equal(t, flags == "", strings.Contains(w.runCommand("dataset list"), "jsonl"), "only a visible restore sets the format")
 		return regexp.MustCompile(`change (\d+)`).FindStringSubmatch(output)[1]
 	}
 

@@ -6,10 +6,10 @@
 
 **Cause.** A publication keeps the format of a dataset that has chunks, and the rollback did not return it.
 
-**Fix.** The rollback sets the backup's format, unless another is stated for the same dataset, and the rollback does not remove its last chunk.
+**Failed attempt.** The rollback stated the backup's format at its submission, and a revert or cancellation guessed the former one. Two more testers showed that a failed or partial restore kept the backup's format, and that a restore overrode `dataset set --format`.
 
-Another tester found two faults of that fix. A dataset without chunks took the format of the lowest restored chunk, so the rollback now also sets the format if the backup's chunks have several. And a revert or cancellation of the restore kept the backup's format. If it leaves no chunk of that format, the leader now sets the most frequent format of the chunks.
+**Fix.** A stated format stays, like every setting. Any other follows the publication of a restore or revert, from command version 5 on: if that fills an empty dataset or removes a chunk of its format, and no visible chunk then has the format, the dataset takes the most frequent one. A restore that does not become visible changes nothing.
 
-**Cost.** That format then counts as stated. The former format is not stored, so undoing a restore infers it in a second commit. It stays the backup's if a chunk still has that, if no chunk remains, or if the leader fails between the commits. `dataset set --format` corrects it.
+**Cost.** A dataset that was created again with another `--format` keeps that, until `dataset set --format`. While a scheduler of v0.4.0 remains, the format stays as in that release.
 
-**Tests.** `TestRollbackReturnsTheFormatOfTheBackup`, `TestRollbackDoesNotTakeTheFormatOfItsLowestChunk`, `TestUndoingARestoreReturnsTheFormat`.
+**Tests.** `TestRollbackReturnsTheFormatOfTheBackup`, `TestRollbackDoesNotTakeTheFormatOfItsLowestChunk`, `TestRollbackThatPublishesNoChunkKeepsTheFormat`, `TestRollbackAndItsRevertKeepAStatedFormat`, `TestUndoingARestoreReturnsTheFormat`.

@@ -64,16 +64,7 @@ func (s *apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChange
 }
 
 func (s *apiService) submitChanges(ctx context.Context, message submission.Request, requests []*pb.ChangeRequest) (answers []submission.Answer, err error) {
-	var revertedIDs []uint64
-	for _, request := range requests {
-		if id := request.GetRevertChange(); id != 0 && !message.GetDryRun() && authorizeDataset(ctx, request.GetDataset()) == nil {
-			revertedIDs = append(revertedIDs, id)
-		}
-	}
-	err = s.undoChanges(ctx, revertedIDs, func() (err error) {
-		answers, err = s.submitter.SubmitChanges(ctx, message, requests)
-		return err
-	})
+	answers, err = s.submitter.SubmitChanges(ctx, message, requests)
 	for index, answer := range answers {
 		// Only a repetition has a visible addition. Concurrent attempts share its message.
 		if answer.Change.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE && answer.Change.GetAddedCount() > 0 {
@@ -198,14 +189,10 @@ func listOldestChanges(view driver.View, request *pb.ListChangesRequest, isAllow
 }
 
 func (s *apiService) CancelChange(ctx context.Context, request *pb.CancelChangeRequest) (*pb.CancelChangeResponse, error) {
-	var outcome catalog.Outcome
-	err := s.undoChanges(ctx, []uint64{request.GetId()}, func() (err error) {
-		outcome, err = s.commitResolvedCall(ctx, request, func(view driver.View) (*pb.CatalogEffect, error) {
-			// A change never moves to another dataset, so the authorization still holds at the commit.
-			_, err := getChange(ctx, view, request.GetClusterId(), request.GetId())
-			return catalog.NewCancelEffect(request.GetId(), apicall.GetCaller(ctx).Name), cmp.Or(err, view.Catalog().CheckNotMerged(request.GetId()))
-		})
-		return err
+	outcome, err := s.commitResolvedCall(ctx, request, func(view driver.View) (*pb.CatalogEffect, error) {
+		// A change never moves to another dataset, so the authorization still holds at the commit.
+		_, err := getChange(ctx, view, request.GetClusterId(), request.GetId())
+		return catalog.NewCancelEffect(request.GetId(), apicall.GetCaller(ctx).Name), cmp.Or(err, view.Catalog().CheckNotMerged(request.GetId()))
 	})
 	return &pb.CancelChangeResponse{Change: outcome.Change}, err
 }

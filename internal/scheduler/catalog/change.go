@@ -214,6 +214,7 @@ func (c *Catalog) publishChange(change Change) {
 	}
 	// An opaque first chunk may have been a mistake, so its correction sets the format again.
 	keepsFormat := dataset.hasExplicitFormat || dataset.visibleBytes > 0 && dataset.format != formatUnknown && dataset.format != formatOpaque
+	restoresFormat := c.CommandVersion() >= 5 && change.mayRestoreFormat()
 	for _, version := range change.removes {
 		dataset.visible.Delete(version.start)
 		dataset.accountVisible(version, -1)
@@ -221,7 +222,7 @@ func (c *Catalog) publishChange(change Change) {
 		c.replaceParts(version)
 	}
 	for _, version := range change.adds {
-		if !keepsFormat && dataset.visibleBytes == 0 && version.size > 0 {
+		if !keepsFormat && !restoresFormat && dataset.visibleBytes == 0 && version.size > 0 {
 			c.setDatasetFormat(dataset, version.Format())
 		}
 		dataset.addVisible(version)
@@ -233,6 +234,9 @@ func (c *Catalog) publishChange(change Change) {
 			}
 		})
 		c.publishParts(version)
+	}
+	if restoresFormat {
+		c.setDatasetFormat(dataset, dataset.selectRestoredFormat())
 	}
 	c.stampKeys(change)
 	if change.deletesDataset {

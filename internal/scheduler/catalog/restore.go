@@ -91,7 +91,7 @@ func (c *Catalog) ResolveRollbackDataset(rollback Rollback, name string) (*pb.Ca
 	return c.ResolveCreateDataset(definition)
 }
 
-// ResolveRollback returns the changes of one dataset: none, one, or several steps. An update of its format may follow them.
+// ResolveRollback returns the changes of one dataset: none, one, or several steps.
 func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64) ([]*pb.CatalogEffect, error) {
 	dataset := c.Dataset(name)
 	if dataset.IsZero() || dataset.deletedBy != 0 {
@@ -106,9 +106,6 @@ func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64)
 	if pending := c.PendingChange(GetConflict(err).GetChange()); !pending.IsZero() && pending.reverts == backupChangeID && len(whole.replace) > 0 {
 		// An earlier attempt may have found other spare bytes.
 		effects, err = c.resolveRollbackSteps(rollback, dataset, other, number)
-	}
-	if former := rollback.Backup.Dataset(name); err == nil && dataset.needsFormatOf(former) {
-		effects = append(effects, newFormatEffect(name, former.format))
 	}
 	return effects, err
 }

@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestRollbackDoesNotTakeTheFormatOfItsLowestChunk(t *testing.T) {
@@ -39,4 +41,45 @@ func TestRollbackComparesChargesWithTheSpareBytes(t *testing.T) {
 		rollback := Rollback{Backup: backup, Base: s.number, SpareBytes: []int64{spareBytes, spareBytes, spareBytes}, BlockSizes: []uint32{4096, 4096, 4096}}
 		assert.Len(t, s.submitRollback(rollback), changeCount)
 	}
+}
+
+func (s script) publishParquet(name string, start, end int64) {
+	addition := newAddition(newChunk(name, start, end))
+	addition.Add[0].Format = format.Parquet
+	s.publishRequest(addition)
+}
+
+func TestRollbackThatPublishesNoChunkKeepsTheFormat(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.runStatements(`a = A@0:10 -> visible`)
+	rollback := Rollback{Backup: s.copyCatalog()}
+	s.runStatements(`recreate`)
+	s.publishParquet("B", 0, 10)
+
+	rollback.Base = s.number
+	s.changes["rollback"] = s.submitRollback(rollback)[0]
+	assert.Equal(t, format.Parquet, s.Dataset(datasetName).Format(), "while it is pending")
+	require.NoError(t, s.applyEffect(NewFailEffect(s.changes["rollback"].GetId(), "the object is wrong")).Err)
+	assert.Equal(t, format.Parquet, s.Dataset(datasetName).Format(), "after its failure")
+
+	rollback.MissingVersions = map[uint64]bool{s.changes["a"].GetFirstVersion(): true}
+	assert.Empty(t, s.submitRollback(rollback))
+	assert.Equal(t, format.Parquet, s.Dataset(datasetName).Format(), "without the missing object")
+}
+
+func TestRollbackAndItsRevertKeepAStatedFormat(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.runStatements(`a = A@0:10 -> visible`)
+	backup := s.copyCatalog()
+	update, err := s.ResolveUpdateDataset(&pb.Dataset{Name: datasetName, Format: format.Parquet})
+	require.NoError(t, err)
+	s.mustApply(update)
+	s.publishParquet("B", 10, 20)
+
+	s.changes["rollback"] = s.publishRollback(Rollback{Backup: backup, Base: s.number})
+	assert.Equal(t, format.Parquet, s.Dataset(datasetName).Format())
+	s.runStatements(`undo = revert=rollback -> visible`)
+	assert.Equal(t, format.Parquet, s.Dataset(datasetName).Format())
 }
