@@ -8,13 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/migrate"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -103,9 +103,7 @@ func checkReplacement(path, replacementPath string) error {
 }
 
 func containsCommit(header *pb.CatalogHeader, number uint64) bool {
-	return number <= header.GetLastNumber() && !slices.ContainsFunc(header.GetLostHistories(), func(lost *pb.LostHistory) bool {
-		return lost.GetLastKnownNumber() < number && number < lost.GetNextNumber()
-	})
+	return number <= header.GetLastNumber() && !catalog.ContainsNumber(catalog.ListLostNumbers(header.GetLostHistories(), header.GetEpochEnds()), number)
 }
 
 // readBackupHeader returns nil if path does not exist or is no backup.

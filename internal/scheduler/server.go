@@ -3,7 +3,6 @@ package scheduler
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -108,15 +107,15 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s := &server{origins: origins}
 	s.process = process.New(ctx, credentials, slices.Collect(maps.Keys(config.Peers)), initial, cmp.Or(config.Logger, slog.Default()))
 	credentials.SetSchedulerNames(s.process.MemberNames)
-	s.connectParts(archiveLocator, config.DataDirectory, proofKey, formerClusterID)
+	s.connectParts(archiveLocator, config, proofKey, formerClusterID)
 	return s, s.readForwarder.RegisterMetrics(s.process.Registry)
 }
 
-func (s *server) connectParts(archiveLocator *archive.Locator, dataDirectory string, proofKey []byte, formerClusterID string) {
+func (s *server) connectParts(archiveLocator *archive.Locator, config Config, proofKey []byte, formerClusterID string) {
 	p, output := s.process, &coreOutput{}
 	s.driver = driver.New(p, schedulercore.Config{
 		OnLostCommits: func() { s.recovery.HandleArchiveConflict(errors.New("nodes have seen commits that the log lacks")) },
-		Session:       process.NewRandomID(), ClusterID: rand.Text(), InitialSettings: p.GetSettings(), ReadWallClock: p.ReadMedianClock,
+		Session:       process.NewRandomID(), ClusterID: schedulercore.NewClusterID(), InitialSettings: p.GetSettings(), ReadWallClock: p.ReadMedianClock,
 		ProofKey: proofKey, FormerClusterID: formerClusterID,
 		GetCommonCommandVersion: func() uint32 { return p.Node.GetCommonCommandVersion() },
 	}, schedulercore.NewMachine(placement.New()), output)
@@ -129,7 +128,9 @@ func (s *server) connectParts(archiveLocator *archive.Locator, dataDirectory str
 	s.reports = reports.NewForwarder(p, s.driver, peerClient)
 	s.workers = workercheck.NewInspector(p, s.driver, peerClient, s.handshakes, workerDialer)
 	s.objects = objectcheck.NewChecker(p, s.driver, peerClient, s.origins, archiveLocator, s.workers.OpenCopy)
-	s.recovery = recovery.NewManager(p, s.driver, recovery.Config{Peers: peerClient, Objects: s.objects, Origins: s.origins, ArchiveLocator: archiveLocator, DataDirectory: dataDirectory})
+	s.recovery = recovery.NewManager(p, s.driver, recovery.Config{
+		Peers: peerClient, Objects: s.objects, Origins: s.origins, ArchiveLocator: archiveLocator, DataDirectory: config.DataDirectory, CredentialsDirectory: config.CredentialsDirectory,
+	})
 	s.converter = conversion.NewConverter(p, s.driver, peerClient, archiveLocator)
 	s.committer = leadercommit.NewCommitter(p, s.driver, peerClient)
 

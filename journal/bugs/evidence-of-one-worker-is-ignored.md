@@ -8,8 +8,10 @@
 
 **Fix.** Heartbeats carry a proof: the epoch's first number, the archived sequence and a hash of the revocations, with an HMAC under a key derived from the CA's. A worker stores the highest, and returns it with its revoked names when it connects. One proof of records that the leader lacks stops a recovery, or starts one, unless their loss was accepted. The leader repeats proven revocations, and after a fill it registers no worker and accepts no change for three heartbeat intervals, so that those arrive first.
 
-A rollback of which no reachable disk or node knows cannot be noticed, and a proof that arrives after the recovery has ended is ignored. A list of over 2,048 names is not returned.
+A rollback of which no reachable disk or node knows cannot be noticed until one returns. A list of over 2,048 names is not returned.
 
-**Cost.** About 50 bytes in each heartbeat of a worker, and its revoked names in each handshake. A fill takes three heartbeat intervals longer.
+**Late evidence.** The first fix compared only with the unfinished recovery, so a node that returned after its end was ignored. From command version 5 on, the catalog keeps the last sequence of each epoch. A worker's proof or a gateway's report beyond it starts another recovery, whose seal stores the finding until `recover` accepts the loss. That acceptance also declares the numbers since the rollback lost, because a lost range has one end. Such a worker gets no newer proof meanwhile. Gateways that have the rolled-back catalog serve it until their leases end.
 
-**Tests.** `TestOneWorkerProvesARollbackUntilItsLossIsAccepted`, `TestForgedProofHasNoEffect`, `TestOneWorkerStopsALeaderOnAnOldDiskDespiteAWaiver`, `TestRevokedWorkerIsNotRegisteredAfterAFill`, `TestFillKeepsTheRevocationsThatAWorkerKnows`.
+**Cost.** About 50 bytes in each heartbeat of a worker, and its revoked names in each handshake. About 35 bytes of the catalog for each recovery. A fill takes three heartbeat intervals longer.
+
+**Tests.** `TestOneWorkerProvesARollbackUntilItsLossIsAccepted`, `TestProofThatFollowsTheEndOfARecoveryRevealsItsRollback`, `TestLateEvidenceStopsChangesUntilItsLossIsAccepted`, `TestWorkerKeepsItsProofOfARollback`, `TestForgedProofHasNoEffect`, `TestOneWorkerStopsALeaderOnAnOldDiskDespiteAWaiver`, `TestRevokedWorkerIsNotRegisteredAfterAFill`, `TestFillKeepsTheRevocationsThatAWorkerKnows`.

@@ -8,8 +8,10 @@
 
 **Fix.** The leader commits an empty record in each heartbeat interval in which the number has advanced. A rewound leader finds it in the archive, or in a worker's proof, and recovers into a new epoch.
 
-A rewind remains unnoticed if it loses less than one interval, or lies within an outage of the archive, and every gateway and most workers restart too. No surviving state then differs from a history without those commits. A reservation of numbers does not help, because the rewind restores it. Only a write to the archive before each commit would, and repairs would then stop in each outage.
+While the archive lacks records, as in its outage, the periodic proof also has the snapshot number, which one worker's disk then suffices to reveal.
 
-**Cost.** Up to one write to the archive, and one of each worker's state file, in each heartbeat interval of a cluster whose placement changes. Checkpoints of the archive follow that rate.
+**What no fix can do.** A rewind remains unnoticed if it loses less than one interval, and every gateway and most workers restart too. No surviving state then differs from a history without those commits. A reservation of numbers does not help, because the rewind restores it, and a clock does not either, because the rewind restores that too. Only a durable write outside the schedulers before each commit would, which puts every cycle behind the archive or a volunteer's disk, and stops repairs when those fail.
 
-**Tests.** `TestNumbersWithoutARecordReachTheArchiveWithinAHeartbeat`.
+**Cost.** Up to one write to the archive, and two of each worker's state file, in each heartbeat interval of a cluster whose placement changes. Checkpoints of the archive follow that rate.
+
+**Tests.** `TestNumbersWithoutARecordReachTheArchiveWithinAHeartbeat`, `TestRewindWithinAnOutageOfTheArchiveReusesNoNumber`. `TestRewindWithinAHeartbeatReusesNoNumber` is an expected failure.

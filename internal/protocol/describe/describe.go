@@ -102,7 +102,7 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		warnings = append(warnings, warning)
 	}
 	if clusterID := status.GetAwaitedClusterId(); clusterID != "" {
-		warnings = append(warnings, fmt.Sprintf("these schedulers have no chunks, and refuse the nodes of cluster %q; correct --archive or --origin and empty their data directories, or if the archive was lost too, restore a backup", clusterID))
+		warnings = append(warnings, fmt.Sprintf("these schedulers lack the chunks of cluster %q, and refuse its nodes; correct --archive or --origin and empty their data directories, or if the archive was lost too, restore a backup", clusterID))
 	} else if clusterID := status.GetRefusedClusterId(); clusterID != "" {
 		warnings = append(warnings, fmt.Sprintf("workers of cluster %q, which has the same credentials, are refused; if these schedulers should continue that cluster, "+
 			"their datasets lack its chunks: correct --archive and empty their data directories", clusterID))

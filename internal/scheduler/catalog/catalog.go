@@ -31,6 +31,9 @@ type Catalog struct {
 	// lostHistories and archive are replaced rather than modified.
 	lostHistories []*pb.LostHistory
 	archive       *pb.ArchiveLocation
+	// These are described in pb.CatalogHeader, and are constant while the catalog is in use.
+	epochEnds        []*pb.EpochEnd
+	rolledBackNumber uint64
 
 	settings settings.Settings
 	// heldRetention is a former, longer retention that is still in force. It was lowered by commit heldSince.

@@ -99,7 +99,5 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 }
 
 func (c *Catalog) isLostNumber(number uint64) bool {
-	return slices.ContainsFunc(c.lostHistories, func(lost *pb.LostHistory) bool {
-		return lost.GetLastKnownNumber() < number && number < lost.GetNextNumber()
-	})
+	return ContainsNumber(ListLostNumbers(c.lostHistories, c.epochEnds), number)
 }

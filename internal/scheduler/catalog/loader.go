@@ -157,6 +157,7 @@ func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
 	c.lastVersion, c.lastChange, c.lastDataset = header.GetLastVersion(), header.GetLastChange(), header.GetLastDataset()
 	c.heldRetention, c.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
 	c.revoked, c.archive, c.lostHistories = slices.Sorted(slices.Values(header.GetRevokedNodes())), header.GetArchive(), header.GetLostHistories()
+	c.epochEnds, c.rolledBackNumber = header.GetEpochEnds(), header.GetRolledBackNumber()
 	c.roster, c.recoveredSequence = header.GetRoster(), header.GetRecoveredSequence()
 	c.arePartsEnabled, c.wasCreatedWithParts = header.GetPartsEnabled(), header.GetCreatedWithParts()
 	for _, name := range header.GetDrainedWorkers() {

@@ -25,6 +25,9 @@ func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
 	if current := nodeprotocol.GetEpoch(s.number); epoch <= current || epoch > maxEpoch {
 		return catalog.Errorf(catalog.Conflict, "the recovery's epoch is %d, expected %d to %d", epoch, current+1, maxEpoch)
 	}
+	if s.CommandVersion() >= 5 {
+		s.catalog.RecordEpochEnd(firstNumber, lastKnownNumber != 0)
+	}
 	s.beginTransaction()
 	s.transaction.number = firstNumber
 	if err := s.applyEffect(catalog.NewEpochEffect(lastKnownNumber)).Err; err != nil {

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 )
 
 // This file tells the cluster that owns an archive from a copy of it. A copy takes a new
@@ -146,7 +146,7 @@ func (m *Manager) sealAsCopy(ctx context.Context, recovery *consensus.Recovery, 
 		// The next attempt finds that copy of the archive, and seals it.
 		return target.NewWriter().Adopt(ctx, state, driver.NewDetachedCheckpoint(placement.NewFromCatalog(archived)))
 	}
-	archived.BecomeCopy(rand.Text())
+	archived.BecomeCopy(schedulercore.NewClusterID())
 	_, err = m.fillArchive(ctx, recovery, target, head, archived, nil)
 	return err
 }

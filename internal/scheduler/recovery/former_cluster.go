@@ -34,8 +34,8 @@ func ReadFormerClusterID(credentialsDirectory string) (string, error) {
 
 // StoreFormerClusterID returns once this cluster's ID is stored, or ctx ends. Only a restart changes that ID.
 // The first ID is stored with the first submission, so that it precedes any publication. Only a cluster in use replaces it.
-func (m *Manager) StoreFormerClusterID(ctx context.Context, credentialsDirectory string) {
-	stored, _ := ReadFormerClusterID(credentialsDirectory) // An unreadable file is replaced.
+func (m *Manager) StoreFormerClusterID(ctx context.Context) {
+	stored, _ := ReadFormerClusterID(m.credentialsDirectory) // An unreadable file is replaced.
 	for ctx.Err() == nil {
 		view := m.driver.Lock()
 		clusterID, progress := view.State.ClusterID(), view.WatchProgress()
@@ -48,7 +48,7 @@ func (m *Manager) StoreFormerClusterID(ctx context.Context, credentialsDirectory
 			case <-time.After(archiveReferenceInterval):
 			case <-ctx.Done():
 			}
-		case stored == clusterID || fsync.WriteFile(filepath.Join(credentialsDirectory, formerClusterFileName), []byte(clusterID+"\n"), 0o600) == nil:
+		case stored == clusterID || fsync.WriteFile(filepath.Join(m.credentialsDirectory, formerClusterFileName), []byte(clusterID+"\n"), 0o600) == nil:
 			return
 		default:
 			ctxtime.Sleep(ctx, formerClusterRetryDelay)

@@ -25,14 +25,15 @@ import (
 
 // Manager is safe for concurrent use.
 type Manager struct {
-	process        *process.Process
-	driver         *driver.Driver
-	objects        *objectcheck.Checker
-	origins        *origin.Set
-	archiveLocator *archive.Locator
-	dataDirectory  string
-	peers          *peers.Client
-	startedAt      time.Time
+	process              *process.Process
+	driver               *driver.Driver
+	objects              *objectcheck.Checker
+	origins              *origin.Set
+	archiveLocator       *archive.Locator
+	dataDirectory        string
+	credentialsDirectory string
+	peers                *peers.Client
+	startedAt            time.Time
 	// hasConflict means that the log lacks commits, or that this scheduler has sealed its history.
 	hasConflict atomic.Bool
 	// conflictFailure is the error of the last recovery that the conflict has started, or nil.
@@ -51,13 +52,15 @@ type Config struct {
 	ArchiveLocator *archive.Locator
 	// DataDirectory holds the reference to the archive.
 	DataDirectory string
+	// CredentialsDirectory holds what must outlive DataDirectory.
+	CredentialsDirectory string
 }
 
 // NewManager reads nothing.
 func NewManager(process *process.Process, driver *driver.Driver, config Config) *Manager {
 	return &Manager{
 		process: process, driver: driver, restoreSlots: semaphore.NewWeighted(1), peers: config.Peers, startedAt: time.Now(),
-		objects: config.Objects, origins: config.Origins, archiveLocator: config.ArchiveLocator, dataDirectory: config.DataDirectory,
+		objects: config.Objects, origins: config.Origins, archiveLocator: config.ArchiveLocator, dataDirectory: config.DataDirectory, credentialsDirectory: config.CredentialsDirectory,
 	}
 }
 

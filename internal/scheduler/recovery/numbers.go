@@ -28,13 +28,13 @@ func computeFirstNumber(epoch uint64, now time.Time) uint64 {
 
 // beginEpochAfterLoss exceeds knownEpoch, and records the numbers above lastKnownNumber as lost.
 func (m *Manager) beginEpochAfterLoss(state *placement.State, knownEpoch, lastKnownNumber uint64) error {
-	epoch := max(knownEpoch, state.Catalog().Epoch()+lostEpochCount) + 1
+	epoch := max(knownEpoch, m.readLastEpoch(state.ClusterID()), state.Catalog().Epoch()+lostEpochCount) + 1
 	return state.BeginRecoveryAt(computeFirstNumber(epoch, m.process.ReadMedianClock()), lastKnownNumber)
 }
 
 // beginNextEpoch is for a recovery that accepts no loss. lostEpoch is that of a node, or zero.
 func (m *Manager) beginNextEpoch(state *placement.State, archivedEpoch, lostEpoch uint64) error {
-	epoch, current := max(archivedEpoch, lostEpoch)+1, state.Catalog()
+	epoch, current := max(archivedEpoch, lostEpoch, m.readLastEpoch(state.ClusterID()))+1, state.Catalog()
 	if len(current.LostHistories()) == 0 {
 		return state.BeginRecovery(epoch, 0)
 	}

@@ -92,7 +92,7 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 		state = placement.NewFromCatalog(archived)
 	}
 	view := m.driver.Lock()
-	lostEpoch, isLossAccepted := view.Core.GetLostEpoch(), view.Core.IsLossAccepted()
+	lostEpoch, isLossAccepted, rolledBackNumber := view.Core.GetLostEpoch(), view.Core.IsLossAccepted(), view.Core.GetRolledBackNumber()
 	view.Unlock()
 	payload := newSealPayload(head, state.Catalog())
 	if remaining := payload.getDelay() - time.Since(m.startedAt); remaining > 0 && !recovery.IsAuthorized && !isLossAccepted {
@@ -100,9 +100,15 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 			payload.SealCount-1, remaining.Round(time.Second))
 	}
 	if isLossAccepted {
+		if rolledBackNumber != 0 {
+			payload.RecoveredNumber = min(payload.RecoveredNumber, rolledBackNumber)
+		}
 		// Without a known number, every earlier one counts as lost.
 		err = m.beginEpochAfterLoss(state, max(head.Epoch, lostEpoch), max(payload.RecoveredNumber, 1))
 	} else {
+		if rolledBackNumber != 0 {
+			state.Catalog().RecordRollback(rolledBackNumber)
+		}
 		err = m.beginNextEpoch(state, head.Epoch, lostEpoch)
 	}
 	if err != nil {

@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -40,7 +40,7 @@ func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, 
 		if rollback.Backup.ClusterID() == m.driver.GetClusterID() {
 			return nil, catalog.Errorf(catalog.Conflict, "nothing was restored: the backup is of this cluster, %q, and --as-copy fills another", m.driver.GetClusterID())
 		}
-		rollback.Backup.BecomeCopy(rand.Text())
+		rollback.Backup.BecomeCopy(schedulercore.NewClusterID())
 	}
 	call := &restoreCall{m, rollback, isForced}
 	restoreBackup := call.rollBackDatasets

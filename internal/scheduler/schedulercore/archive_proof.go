@@ -27,7 +27,7 @@ func hashRevocations(names []string) []byte {
 func (c *Core) computeProofMAC(clusterID string, proof *pb.ArchiveProof) []byte {
 	const macLength = 16
 	hash := hmac.New(sha256.New, c.config.ProofKey)
-	fmt.Fprintf(hash, "%q %d %d %x", clusterID, proof.GetEpochStart(), proof.GetSequence(), proof.GetRevocationsDigest())
+	fmt.Fprintf(hash, "%q %d %d %d %x", clusterID, proof.GetEpochStart(), proof.GetSequence(), proof.GetNumber(), proof.GetRevocationsDigest())
 	return hash.Sum(nil)[:macLength]
 }
 
@@ -36,10 +36,14 @@ func (c *Core) isAuthentic(clusterID string, proof *pb.ArchiveProof) bool {
 }
 
 // buildArchiveProof returns nil while no sequence is announced.
-func (c *Core) buildArchiveProof() *pb.ArchiveProof {
+func (c *Core) buildArchiveProof(barrier *pb.Barrier) *pb.ArchiveProof {
 	proof := &pb.ArchiveProof{EpochStart: c.state.Catalog().EpochStart(), Sequence: c.state.AnnouncedSequence()}
 	if proof.Sequence == 0 {
 		return nil
+	}
+	// Each new proof costs every worker a write.
+	if barrier.GetPeriodic() && len(c.state.UnarchivedRecords()) > 0 {
+		proof.Number = c.state.Number()
 	}
 	proof.RevocationsDigest = hashRevocations(c.state.RevokedNodes())
 	proof.Mac = c.computeProofMAC(c.state.ClusterID(), proof)
@@ -58,24 +62,34 @@ func (c *Core) verifyEvidence(proof *pb.ArchiveProof, revokedNames []string) nod
 		return nodeEvidence{}
 	}
 	// The copy has no unknown fields, which could have any size.
-	evidence := nodeEvidence{proof: &pb.ArchiveProof{EpochStart: proof.EpochStart, Sequence: proof.Sequence, RevocationsDigest: proof.RevocationsDigest, Mac: proof.Mac}}
+	evidence := nodeEvidence{proof: &pb.ArchiveProof{
+		EpochStart: proof.EpochStart, Sequence: proof.Sequence, Number: proof.Number, RevocationsDigest: proof.RevocationsDigest, Mac: proof.Mac,
+	}}
 	if bytes.Equal(proof.GetRevocationsDigest(), hashRevocations(revokedNames)) {
 		evidence.revokedNames = revokedNames
 	}
 	return evidence
 }
 
-// lacksProvenHistory reports whether proof shows archived records that the state lacks, and whose loss nobody has accepted.
+// lacksProvenHistory reports whether proof shows commits that the state lacks, and whose loss nobody has accepted.
 func (c *Core) lacksProvenHistory(proof *pb.ArchiveProof) bool {
 	current := c.state.Catalog()
 	losses := current.LostHistories()
 	switch {
 	case proof == nil, current.IsRecoveringFromLoss(), len(losses) > 0 && proof.GetEpochStart() < losses[len(losses)-1].GetNextNumber():
 		return false
+	case c.findProvenRollback(proof) != 0:
+		return true
 	case c.state.IsRestoring():
 		return proof.GetEpochStart() >= current.EpochStart() || proof.GetSequence() > current.RecoveredSequence()
 	}
-	return proof.GetEpochStart() > current.EpochStart() || proof.GetEpochStart() == current.EpochStart() && proof.GetSequence() > c.state.ArchivedSequence()
+	isAhead := proof.GetSequence() > c.state.ArchivedSequence() || proof.GetNumber() > c.state.Number()
+	return proof.GetEpochStart() > current.EpochStart() || proof.GetEpochStart() == current.EpochStart() && isAhead
+}
+
+// findProvenRollback is findRollback for a proof, which may be nil.
+func (c *Core) findProvenRollback(proof *pb.ArchiveProof) uint64 {
+	return c.findRollback(proof.GetEpochStart(), proof.GetSequence())
 }
 
 // attachEvidence sets the report's fields for the leader. Each batch has at most one list of revocations.
@@ -93,7 +107,9 @@ func (c *Core) attachEvidence(report *pb.WorkerReport, evidence *nodeEvidence) {
 
 // observeEvidence repeats the revocations that the catalog has lost.
 func (l *leader) observeEvidence(evidence nodeEvidence) {
-	switch {
+	switch rolledBackNumber := l.core.findProvenRollback(evidence.proof); {
+	case rolledBackNumber != 0:
+		l.observeRollback(rolledBackNumber)
 	case !l.core.lacksProvenHistory(evidence.proof):
 	case l.state.IsRestoring():
 		l.recovery.isRollbackProven = true

@@ -109,6 +109,9 @@ func (l *leader) trackGatewayProcess(report *pb.GatewayReport, now time.Duration
 }
 
 func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duration) {
+	if report.GetApplied() != 0 {
+		l.observeRollback(l.core.findRollback(report.GetApplied(), report.GetArchivedSequence()))
+	}
 	tracker := l.trackGatewayProcess(report, now)
 	age := tracker.sequence - report.GetSequence()
 	if age > 0 && age <= maxSequenceGap {

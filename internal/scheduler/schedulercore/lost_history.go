@@ -20,6 +20,35 @@ func (l *leader) observeArchivedSequence(witness string, sequence uint64) {
 	}
 }
 
+// findRollback is that of the catalog, but returns zero for a loss that was accepted.
+func (c *Core) findRollback(number, sequence uint64) uint64 {
+	current := c.state.Catalog()
+	if losses := current.LostHistories(); sequence == 0 || current.IsRecoveringFromLoss() || len(losses) > 0 && number < losses[len(losses)-1].GetNextNumber() {
+		return 0
+	}
+	return current.FindRollback(number, sequence)
+}
+
+// observeRollback takes a result of findRollback. After the end of a recovery it starts another, which waits for an administrator.
+func (l *leader) observeRollback(lastKnownNumber uint64) {
+	if lastKnownNumber == 0 {
+		return
+	}
+	l.witnesses.rolledBackNumber = min(cmp.Or(l.witnesses.rolledBackNumber, lastKnownNumber), lastKnownNumber)
+	if !l.state.IsRestoring() && !l.fence.hasConflict {
+		l.reportLostCommits()
+	}
+}
+
+// GetRolledBackNumber returns catalog.RolledBackNumber for the next seal.
+func (c *Core) GetRolledBackNumber() uint64 {
+	stored := c.state.Catalog().RolledBackNumber()
+	if c.leader == nil || c.leader.witnesses.rolledBackNumber == 0 {
+		return stored
+	}
+	return min(cmp.Or(stored, c.leader.witnesses.rolledBackNumber), c.leader.witnesses.rolledBackNumber)
+}
+
 // observeLostNumber takes a number that a node has from before this recovery.
 func (l *leader) observeLostNumber(number uint64, now time.Duration) {
 	epoch, own := nodeprotocol.GetEpoch(number), nodeprotocol.GetEpoch(l.state.Number())
@@ -44,11 +73,11 @@ func (c *Core) GetLostEpoch() uint64 {
 
 // IsLossAccepted reports whether the next seal must record a lost history, because an administrator has accepted that.
 func (c *Core) IsLossAccepted() bool {
-	if c.leader == nil || !c.state.IsRestoring() || c.state.Catalog().IsRecoveringFromLoss() {
+	if c.leader == nil || c.state.Catalog().IsRecoveringFromLoss() {
 		return false
 	}
 	recovery := &c.leader.recovery
-	return recovery.isRollbackAccepted || recovery.isWaived && recovery.nodeEpoch != 0
+	return recovery.isRollbackAccepted || c.state.IsRestoring() && recovery.isWaived && recovery.nodeEpoch != 0
 }
 
 // awaitsRevocations reports whether running workers may still return the revocations that followed a backup.
@@ -85,7 +114,8 @@ func (l *leader) isArchiveRolledBack() bool {
 			}
 		}
 	}
-	return l.recovery.isRollbackProven || l.recovery.witnessSequences[gatewayWitness] > recovered || 3*aheadCount > workerCount
+	isProven := l.recovery.isRollbackProven || l.core.GetRolledBackNumber() != 0
+	return isProven || l.recovery.witnessSequences[gatewayWitness] > recovered || 3*aheadCount > workerCount
 }
 
 // CheckArchiveIsCurrent fails until the nodes have had the time to reveal a longer archive, whose return would discard every new effect.

@@ -72,7 +72,7 @@ func (c *Core) WaiveWorkerMajority(now time.Duration) (bool, error) {
 	}
 	recovery := &c.leader.recovery
 	switch {
-	case c.leader.isArchiveRolledBack():
+	case c.leader.isArchiveRolledBack() || c.findOlderNode(now).clusterID != "":
 		recovery.isRollbackAccepted = true
 		c.leader.reportLostCommits()
 	case len(recovery.downloads.versions) > 0:

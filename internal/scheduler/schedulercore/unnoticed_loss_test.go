@@ -13,25 +13,41 @@ import (
 )
 
 func TestRewindWithinAnOutageOfTheArchiveReusesNoNumber(t *testing.T) {
-	testenv.ExpectFailure(t, "the leader issues a number again")
 	h := newHarness(t, 3)
+	h.runFor(time.Minute)
 	h.archiveErr = errors.New("connection refused")
 	saved := h.encodeCheckpoint()
 	for range 20 {
 		h.restartInEpoch(0, 0)
 		h.runFor(2 * time.Second)
 	}
-	lostNumber := h.machine.State().Number()
+	lostNumber, storedProof := h.machine.State().Number(), h.workers[1].proof
 	h.restartFromContent(saved)
 	h.restartWorkers()
+	h.restartWithProof(storedProof)
 	h.archiveErr = nil
 	h.runFor(time.Minute)
 	isProven, _ := h.core.RequestProof(0, h.now)
 	require.False(t, isProven && h.machine.State().Number() < lostNumber, "the leader issues a number again")
 }
 
+func TestRewindWithinAHeartbeatReusesNoNumber(t *testing.T) {
+	testenv.ExpectFailure(t, "the leader issues a number again")
+	h := newHarness(t, 3)
+	h.runFor(time.Minute)
+	saved, savedNumber := h.encodeCheckpoint(), h.machine.State().Number()
+	for h.restartInEpoch(0, 0); h.machine.State().Number() == savedNumber; {
+		h.runFor(time.Millisecond)
+	}
+	lostNumber, storedProof := h.machine.State().Number(), h.workers[1].proof
+	h.restartFromContent(saved)
+	h.restartWorkers()
+	h.restartWithProof(storedProof)
+	h.runFor(time.Minute)
+	require.False(t, h.lostCommitsCount == 0 && h.machine.State().Number() >= lostNumber, "the leader issues a number again")
+}
+
 func TestProofThatFollowsTheEndOfARecoveryRevealsItsRollback(t *testing.T) {
-	testenv.ExpectFailure(t, "the proof is ignored")
 	h := newHarness(t, 5)
 	archived := h.encodeBackup()
 	proof := h.commitWithProof()
@@ -46,11 +62,10 @@ func TestProofThatFollowsTheEndOfARecoveryRevealsItsRollback(t *testing.T) {
 }
 
 func TestReturningWorkerStopsAClusterThatAWrongArchiveHasStarted(t *testing.T) {
-	testenv.ExpectFailure(t, "the mistaken cluster continues")
 	hello := newHello(0)
 	hello.ClusterId, hello.ArchiveProof = "cluster", newHarness(t, 1).commitWithProof()
 	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New())}
-	h.core = schedulercore.New(schedulercore.Config{Session: 1, ClusterID: "new", NewPlanner: h.newPlanner}, h.machine, h, 0)
+	h.core = schedulercore.New(schedulercore.Config{Session: 1, ClusterID: schedulercore.NewClusterID(), NewPlanner: h.newPlanner}, h.machine, h, 0)
 	h.core.BecomeLeader(1, 0)
 	h.runFor(time.Second)
 	h.addWorkers(1)

@@ -25,6 +25,8 @@ type witnessTable struct {
 	reportedProof, checkedProof *pb.ArchiveProof
 	// recordedNumber is the newest number that an awaited record of this term follows.
 	recordedNumber uint64
+	// rolledBackNumber is the lowest nonzero result of findRollback in this term, or zero.
+	rolledBackNumber uint64
 }
 
 // recordIssuedNumbers follows commits without a record by an empty one, which a rewound leader then finds in the archive.

@@ -214,7 +214,7 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 	c.renewMemberLeases()
-	batch, position, proof := c.findAcknowledgedBatch(barrier), c.getPosition(), c.buildArchiveProof()
+	batch, position, proof := c.findAcknowledgedBatch(barrier), c.getPosition(), c.buildArchiveProof(barrier)
 	for _, stream := range c.workers.all {
 		if !stream.isSynchronized {
 			c.synchronizeWorker(stream)
@@ -224,7 +224,10 @@ func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 		}
 		heartbeat := &pb.Heartbeat{Number: c.state.Number(), Restoring: c.state.IsRestoring(), Challenge: barrier.GetChallenge()}
 		heartbeat.ReportNow = barrier.GetFirstOfTerm() || barrier.GetRequestsVotes() && c.committee.memberLeases[stream.name] != 0
-		heartbeat.ArchivedSequence, heartbeat.ArchiveProof = proof.GetSequence(), proof
+		// A proof of this epoch would replace the worker's evidence.
+		if c.findProvenRollback(stream.evidence.proof) == 0 {
+			heartbeat.ArchivedSequence, heartbeat.ArchiveProof = proof.GetSequence(), proof
+		}
 		if stream.hasRoute {
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)
 		}

@@ -2077,7 +2077,11 @@ type CatalogHeader struct {
 	// The first number of the current epoch, or zero.
 	EpochStart    uint64         `protobuf:"varint,13,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
 	LostHistories []*LostHistory `protobuf:"bytes,14,rep,name=lost_histories,json=lostHistories,proto3" json:"lost_histories,omitempty"`
-	PartsEnabled  bool           `protobuf:"varint,40,opt,name=parts_enabled,json=partsEnabled,proto3" json:"parts_enabled,omitempty"`
+	// Oldest first. A recovery at command version 4 adds none.
+	EpochEnds []*EpochEnd `protobuf:"bytes,160,rep,name=epoch_ends,json=epochEnds,proto3" json:"epoch_ends,omitempty"`
+	// The last number of an archive that a node has proven to be rolled back, until that loss is accepted. Otherwise zero.
+	RolledBackNumber uint64 `protobuf:"varint,161,opt,name=rolled_back_number,json=rolledBackNumber,proto3" json:"rolled_back_number,omitempty"`
+	PartsEnabled     bool   `protobuf:"varint,40,opt,name=parts_enabled,json=partsEnabled,proto3" json:"parts_enabled,omitempty"`
 	// A release with parts initialized the cluster, so it began without older gateways.
 	CreatedWithParts bool `protobuf:"varint,41,opt,name=created_with_parts,json=createdWithParts,proto3" json:"created_with_parts,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2226,6 +2230,20 @@ func (x *CatalogHeader) GetLostHistories() []*LostHistory {
 	return nil
 }
 
+func (x *CatalogHeader) GetEpochEnds() []*EpochEnd {
+	if x != nil {
+		return x.EpochEnds
+	}
+	return nil
+}
+
+func (x *CatalogHeader) GetRolledBackNumber() uint64 {
+	if x != nil {
+		return x.RolledBackNumber
+	}
+	return 0
+}
+
 func (x *CatalogHeader) GetPartsEnabled() bool {
 	if x != nil {
 		return x.PartsEnabled
@@ -2293,6 +2311,76 @@ func (x *LostHistory) GetNextNumber() uint64 {
 	return 0
 }
 
+// EpochEnd is how far a recovery has found an epoch. A node that has seen more proves a rollback.
+type EpochEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first numbers of that epoch and of the next.
+	EpochStart    uint64 `protobuf:"varint,1,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
+	NextStart     uint64 `protobuf:"varint,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	LastSequence  uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastNumber    uint64 `protobuf:"varint,4,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochEnd) Reset() {
+	*x = EpochEnd{}
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochEnd) ProtoMessage() {}
+
+func (x *EpochEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
+func (*EpochEnd) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *EpochEnd) GetEpochStart() uint64 {
+	if x != nil {
+		return x.EpochStart
+	}
+	return 0
+}
+
+func (x *EpochEnd) GetNextStart() uint64 {
+	if x != nil {
+		return x.NextStart
+	}
+	return 0
+}
+
+func (x *EpochEnd) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *EpochEnd) GetLastNumber() uint64 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
 type CatalogDataset struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the datasets with one name, all but the one with the highest ID are deleted.
@@ -2319,7 +2407,7 @@ type CatalogDataset struct {
 
 func (x *CatalogDataset) Reset() {
 	*x = CatalogDataset{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2419,7 @@ func (x *CatalogDataset) String() string {
 func (*CatalogDataset) ProtoMessage() {}
 
 func (x *CatalogDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2432,7 @@ func (x *CatalogDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDataset.ProtoReflect.Descriptor instead.
 func (*CatalogDataset) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CatalogDataset) GetId() uint64 {
@@ -2451,7 +2539,7 @@ type CatalogVersion struct {
 
 func (x *CatalogVersion) Reset() {
 	*x = CatalogVersion{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2551,7 @@ func (x *CatalogVersion) String() string {
 func (*CatalogVersion) ProtoMessage() {}
 
 func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2564,7 @@ func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogVersion.ProtoReflect.Descriptor instead.
 func (*CatalogVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CatalogVersion) GetId() uint64 {
@@ -2647,7 +2735,7 @@ type VersionDetails struct {
 
 func (x *VersionDetails) Reset() {
 	*x = VersionDetails{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2747,7 @@ func (x *VersionDetails) String() string {
 func (*VersionDetails) ProtoMessage() {}
 
 func (x *VersionDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2760,7 @@ func (x *VersionDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDetails.ProtoReflect.Descriptor instead.
 func (*VersionDetails) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VersionDetails) GetParent() uint64 {
@@ -2739,7 +2827,7 @@ type DeletedRange struct {
 
 func (x *DeletedRange) Reset() {
 	*x = DeletedRange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2839,7 @@ func (x *DeletedRange) String() string {
 func (*DeletedRange) ProtoMessage() {}
 
 func (x *DeletedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2852,7 @@ func (x *DeletedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedRange.ProtoReflect.Descriptor instead.
 func (*DeletedRange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeletedRange) GetDataset() uint64 {
@@ -2837,7 +2925,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2937,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2950,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CatalogChange) GetId() uint64 {
@@ -3009,7 +3097,7 @@ type EndedChange struct {
 
 func (x *EndedChange) Reset() {
 	*x = EndedChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3109,7 @@ func (x *EndedChange) String() string {
 func (*EndedChange) ProtoMessage() {}
 
 func (x *EndedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3122,7 @@ func (x *EndedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedChange.ProtoReflect.Descriptor instead.
 func (*EndedChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EndedChange) GetStatus() *Change {
@@ -3062,7 +3150,7 @@ type RevertContents struct {
 
 func (x *RevertContents) Reset() {
 	*x = RevertContents{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3162,7 @@ func (x *RevertContents) String() string {
 func (*RevertContents) ProtoMessage() {}
 
 func (x *RevertContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3175,7 @@ func (x *RevertContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertContents.ProtoReflect.Descriptor instead.
 func (*RevertContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevertContents) GetAdded() []*KeyRange {
@@ -3117,7 +3205,7 @@ type IdempotencyReceipt struct {
 
 func (x *IdempotencyReceipt) Reset() {
 	*x = IdempotencyReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3217,7 @@ func (x *IdempotencyReceipt) String() string {
 func (*IdempotencyReceipt) ProtoMessage() {}
 
 func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3230,7 @@ func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyReceipt.ProtoReflect.Descriptor instead.
 func (*IdempotencyReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IdempotencyReceipt) GetKeyHigh() uint64 {
@@ -3185,7 +3273,7 @@ type CallReceipt struct {
 
 func (x *CallReceipt) Reset() {
 	*x = CallReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3285,7 @@ func (x *CallReceipt) String() string {
 func (*CallReceipt) ProtoMessage() {}
 
 func (x *CallReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3298,7 @@ func (x *CallReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReceipt.ProtoReflect.Descriptor instead.
 func (*CallReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CallReceipt) GetCall() *Call {
@@ -3245,7 +3333,7 @@ type CatalogUpload struct {
 
 func (x *CatalogUpload) Reset() {
 	*x = CatalogUpload{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3345,7 @@ func (x *CatalogUpload) String() string {
 func (*CatalogUpload) ProtoMessage() {}
 
 func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3358,7 @@ func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogUpload.ProtoReflect.Descriptor instead.
 func (*CatalogUpload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CatalogUpload) GetUrl() string {
@@ -3330,7 +3418,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3430,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3443,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Roster) GetNames() []string {
@@ -3398,7 +3486,7 @@ type UpdateRoster struct {
 
 func (x *UpdateRoster) Reset() {
 	*x = UpdateRoster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3498,7 @@ func (x *UpdateRoster) String() string {
 func (*UpdateRoster) ProtoMessage() {}
 
 func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3511,7 @@ func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRoster.ProtoReflect.Descriptor instead.
 func (*UpdateRoster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateRoster) GetAdded() []string {
@@ -3601,7 +3689,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
 	"invitation\x12C\n" +
 	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
-	"\x06record\"\x83\x06\n" +
+	"\x06record\"\xeb\x06\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3624,13 +3712,24 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\aarchive\x18\f \x01(\v2\x1e.chunksched.v1.ArchiveLocationR\aarchive\x12\x1f\n" +
 	"\vepoch_start\x18\r \x01(\x04R\n" +
 	"epochStart\x12A\n" +
-	"\x0elost_histories\x18\x0e \x03(\v2\x1a.chunksched.v1.LostHistoryR\rlostHistories\x12#\n" +
+	"\x0elost_histories\x18\x0e \x03(\v2\x1a.chunksched.v1.LostHistoryR\rlostHistories\x127\n" +
+	"\n" +
+	"epoch_ends\x18\xa0\x01 \x03(\v2\x17.chunksched.v1.EpochEndR\tepochEnds\x12-\n" +
+	"\x12rolled_back_number\x18\xa1\x01 \x01(\x04R\x10rolledBackNumber\x12#\n" +
 	"\rparts_enabled\x18( \x01(\bR\fpartsEnabled\x12,\n" +
 	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\"Z\n" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +
-	"nextNumber\"\xc4\x03\n" +
+	"nextNumber\"\x90\x01\n" +
+	"\bEpochEnd\x12\x1f\n" +
+	"\vepoch_start\x18\x01 \x01(\x04R\n" +
+	"epochStart\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x02 \x01(\x04R\tnextStart\x12#\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1f\n" +
+	"\vlast_number\x18\x04 \x01(\x04R\n" +
+	"lastNumber\"\xc4\x03\n" +
 	"\x0eCatalogDataset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\n" +
@@ -3771,7 +3870,7 @@ func file_chunksched_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(RootSource)(0),                 // 0: chunksched.v1.RootSource
 	(*CatalogRecord)(nil),           // 1: chunksched.v1.CatalogRecord
@@ -3795,47 +3894,48 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*CatalogCheckpointRecord)(nil), // 19: chunksched.v1.CatalogCheckpointRecord
 	(*CatalogHeader)(nil),           // 20: chunksched.v1.CatalogHeader
 	(*LostHistory)(nil),             // 21: chunksched.v1.LostHistory
-	(*CatalogDataset)(nil),          // 22: chunksched.v1.CatalogDataset
-	(*CatalogVersion)(nil),          // 23: chunksched.v1.CatalogVersion
-	(*VersionDetails)(nil),          // 24: chunksched.v1.VersionDetails
-	(*DeletedRange)(nil),            // 25: chunksched.v1.DeletedRange
-	(*CatalogChange)(nil),           // 26: chunksched.v1.CatalogChange
-	(*EndedChange)(nil),             // 27: chunksched.v1.EndedChange
-	(*RevertContents)(nil),          // 28: chunksched.v1.RevertContents
-	(*IdempotencyReceipt)(nil),      // 29: chunksched.v1.IdempotencyReceipt
-	(*CallReceipt)(nil),             // 30: chunksched.v1.CallReceipt
-	(*CatalogUpload)(nil),           // 31: chunksched.v1.CatalogUpload
-	(*Roster)(nil),                  // 32: chunksched.v1.Roster
-	(*UpdateRoster)(nil),            // 33: chunksched.v1.UpdateRoster
-	(*Dataset)(nil),                 // 34: chunksched.v1.Dataset
-	(*AcceptSchema)(nil),            // 35: chunksched.v1.AcceptSchema
-	(*Settings)(nil),                // 36: chunksched.v1.Settings
-	(*Invitation)(nil),              // 37: chunksched.v1.Invitation
-	(*ClaimInvitation)(nil),         // 38: chunksched.v1.ClaimInvitation
-	(*RecordUsage)(nil),             // 39: chunksched.v1.RecordUsage
-	(*Conflict)(nil),                // 40: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 41: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 42: chunksched.v1.ObjectState
-	(*UsageAccount)(nil),            // 43: chunksched.v1.UsageAccount
-	(*Patch)(nil),                   // 44: chunksched.v1.Patch
-	(ChangePriority)(0),             // 45: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 46: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 47: chunksched.v1.Change
-	(*WorkerContact)(nil),           // 48: chunksched.v1.WorkerContact
+	(*EpochEnd)(nil),                // 22: chunksched.v1.EpochEnd
+	(*CatalogDataset)(nil),          // 23: chunksched.v1.CatalogDataset
+	(*CatalogVersion)(nil),          // 24: chunksched.v1.CatalogVersion
+	(*VersionDetails)(nil),          // 25: chunksched.v1.VersionDetails
+	(*DeletedRange)(nil),            // 26: chunksched.v1.DeletedRange
+	(*CatalogChange)(nil),           // 27: chunksched.v1.CatalogChange
+	(*EndedChange)(nil),             // 28: chunksched.v1.EndedChange
+	(*RevertContents)(nil),          // 29: chunksched.v1.RevertContents
+	(*IdempotencyReceipt)(nil),      // 30: chunksched.v1.IdempotencyReceipt
+	(*CallReceipt)(nil),             // 31: chunksched.v1.CallReceipt
+	(*CatalogUpload)(nil),           // 32: chunksched.v1.CatalogUpload
+	(*Roster)(nil),                  // 33: chunksched.v1.Roster
+	(*UpdateRoster)(nil),            // 34: chunksched.v1.UpdateRoster
+	(*Dataset)(nil),                 // 35: chunksched.v1.Dataset
+	(*AcceptSchema)(nil),            // 36: chunksched.v1.AcceptSchema
+	(*Settings)(nil),                // 37: chunksched.v1.Settings
+	(*Invitation)(nil),              // 38: chunksched.v1.Invitation
+	(*ClaimInvitation)(nil),         // 39: chunksched.v1.ClaimInvitation
+	(*RecordUsage)(nil),             // 40: chunksched.v1.RecordUsage
+	(*Conflict)(nil),                // 41: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 42: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 43: chunksched.v1.ObjectState
+	(*UsageAccount)(nil),            // 44: chunksched.v1.UsageAccount
+	(*Patch)(nil),                   // 45: chunksched.v1.Patch
+	(ChangePriority)(0),             // 46: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 47: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 48: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 49: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
 	5,  // 1: chunksched.v1.CatalogEffect.initialize:type_name -> chunksched.v1.Initialize
-	34, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
-	34, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
+	35, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
+	35, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
 	7,  // 4: chunksched.v1.CatalogEffect.delete_dataset:type_name -> chunksched.v1.DeleteDataset
 	12, // 5: chunksched.v1.CatalogEffect.submit_change:type_name -> chunksched.v1.SubmitChange
 	9,  // 6: chunksched.v1.CatalogEffect.cancel_change:type_name -> chunksched.v1.CancelChange
 	13, // 7: chunksched.v1.CatalogEffect.fail_change:type_name -> chunksched.v1.FailChange
 	14, // 8: chunksched.v1.CatalogEffect.set_root:type_name -> chunksched.v1.SetRoot
-	35, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
+	36, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
 	15, // 10: chunksched.v1.CatalogEffect.set_object_state:type_name -> chunksched.v1.SetObjectState
-	36, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
+	37, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
 	11, // 12: chunksched.v1.CatalogEffect.revoke_node:type_name -> chunksched.v1.RevokeNode
 	10, // 13: chunksched.v1.CatalogEffect.set_draining:type_name -> chunksched.v1.SetDraining
 	16, // 14: chunksched.v1.CatalogEffect.add_upload:type_name -> chunksched.v1.AddUpload
@@ -3843,56 +3943,57 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	6,  // 16: chunksched.v1.CatalogEffect.forget_uploads:type_name -> chunksched.v1.NameList
 	4,  // 17: chunksched.v1.CatalogEffect.record_outcome:type_name -> chunksched.v1.CallOutcome
 	17, // 18: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
-	33, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
+	34, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
 	18, // 20: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
-	37, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
-	38, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
-	39, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
+	38, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
+	39, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
+	40, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
 	3,  // 24: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	40, // 25: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	36, // 26: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	26, // 27: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
-	23, // 28: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	41, // 29: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	29, // 30: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	41, // 31: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	42, // 32: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	41, // 25: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	37, // 26: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	27, // 27: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	24, // 28: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
+	42, // 29: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	30, // 30: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	42, // 31: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	43, // 32: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
 	20, // 33: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
-	22, // 34: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
-	23, // 35: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	25, // 36: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	26, // 37: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	29, // 38: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	30, // 39: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	31, // 40: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	37, // 41: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
-	43, // 42: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
-	36, // 43: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	32, // 44: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	23, // 34: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
+	24, // 35: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
+	26, // 36: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	27, // 37: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	30, // 38: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	31, // 39: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	32, // 40: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	38, // 41: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
+	44, // 42: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
+	37, // 43: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	33, // 44: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
 	17, // 45: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
 	21, // 46: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	34, // 47: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	41, // 48: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 49: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	44, // 50: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	42, // 51: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	24, // 52: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
-	23, // 53: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
-	45, // 54: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	46, // 55: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	46, // 56: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	47, // 57: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	46, // 58: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	23, // 59: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 60: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 61: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	48, // 62: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	48, // 63: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	22, // 47: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
+	35, // 48: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	42, // 49: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 50: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	45, // 51: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	43, // 52: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	25, // 53: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
+	24, // 54: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
+	46, // 55: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	47, // 56: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	47, // 57: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	48, // 58: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	47, // 59: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	24, // 60: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 61: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 62: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	49, // 63: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	49, // 64: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -3958,14 +4059,14 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogCheckpointRecord_Invitation)(nil),
 		(*CatalogCheckpointRecord_UsageAccount)(nil),
 	}
-	file_chunksched_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
+	file_chunksched_v1_catalog_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_catalog_proto_rawDesc), len(file_chunksched_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -249,7 +249,9 @@ type ArchiveProof struct {
 	// A hash of the revoked names.
 	RevocationsDigest []byte `protobuf:"bytes,3,opt,name=revocations_digest,json=revocationsDigest,proto3" json:"revocations_digest,omitempty"`
 	// A message authentication code of the cluster ID and the other fields.
-	Mac           []byte `protobuf:"bytes,4,opt,name=mac,proto3" json:"mac,omitempty"`
+	Mac []byte `protobuf:"bytes,4,opt,name=mac,proto3" json:"mac,omitempty"`
+	// A committed snapshot number that the archive may lack, or zero. It orders the proofs of one sequence.
+	Number        uint64 `protobuf:"varint,160,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *ArchiveProof) GetMac() []byte {
 		return x.Mac
 	}
 	return nil
+}
+
+func (x *ArchiveProof) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 // SnapshotOffer describes a snapshot that a gateway has, but does not serve.
@@ -389,9 +398,11 @@ type Welcome struct {
 	// Gateways only, within the retention of a recovery: workers whose copies the snapshot may not list.
 	AbsentWorkers []*WorkerContact `protobuf:"bytes,20,rep,name=absent_workers,json=absentWorkers,proto3" json:"absent_workers,omitempty"`
 	// Gateways only: the snapshots whose changes an accepted loss has discarded.
-	LostNumbers   []*NumberRange `protobuf:"bytes,21,rep,name=lost_numbers,json=lostNumbers,proto3" json:"lost_numbers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostNumbers []*NumberRange `protobuf:"bytes,21,rep,name=lost_numbers,json=lostNumbers,proto3" json:"lost_numbers,omitempty"`
+	// Gateways only, with awaits_restore: the cluster stands in for an older one, so not even its chunks must be served.
+	ReplacesOlderCluster bool `protobuf:"varint,160,opt,name=replaces_older_cluster,json=replacesOlderCluster,proto3" json:"replaces_older_cluster,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -471,6 +482,13 @@ func (x *Welcome) GetLostNumbers() []*NumberRange {
 		return x.LostNumbers
 	}
 	return nil
+}
+
+func (x *Welcome) GetReplacesOlderCluster() bool {
+	if x != nil {
+		return x.ReplacesOlderCluster
+	}
+	return false
 }
 
 // NumberRange includes both ends.
@@ -4525,18 +4543,19 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05offer\x18\xaa\x01 \x01(\v2\x1c.chunksched.v1.SnapshotOfferR\x05offer\x12A\n" +
 	"\rarchive_proof\x18\xab\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12$\n" +
 	"\rrevoked_nodes\x18\xac\x01 \x03(\tR\frevokedNodesJ\x04\b\x04\x10\x05J\x04\b\n" +
-	"\x10\v\"\x8c\x01\n" +
+	"\x10\v\"\xa5\x01\n" +
 	"\fArchiveProof\x12\x1f\n" +
 	"\vepoch_start\x18\x01 \x01(\x04R\n" +
 	"epochStart\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
 	"\x12revocations_digest\x18\x03 \x01(\fR\x11revocationsDigest\x12\x10\n" +
-	"\x03mac\x18\x04 \x01(\fR\x03mac\"b\n" +
+	"\x03mac\x18\x04 \x01(\fR\x03mac\x12\x17\n" +
+	"\x06number\x18\xa0\x01 \x01(\x04R\x06number\"b\n" +
 	"\rSnapshotOffer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
-	"page_count\x18\x03 \x01(\rR\tpageCount\"\xdc\x02\n" +
+	"page_count\x18\x03 \x01(\rR\tpageCount\"\x93\x03\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -4546,7 +4565,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\x12C\n" +
 	"\x0eabsent_workers\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerContactR\rabsentWorkers\x12=\n" +
-	"\flost_numbers\x18\x15 \x03(\v2\x1a.chunksched.v1.NumberRangeR\vlostNumbers\"7\n" +
+	"\flost_numbers\x18\x15 \x03(\v2\x1a.chunksched.v1.NumberRangeR\vlostNumbers\x125\n" +
+	"\x16replaces_older_cluster\x18\xa0\x01 \x01(\bR\x14replacesOlderCluster\"7\n" +
 	"\vNumberRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"2\n" +

@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file remembers where each recovery has ended an epoch, so that a node can reveal a rolled-back archive at any later time.
+// Its changes have no record: they take a catalog that is not yet in use, and whose checkpoint a seal stores.
+
+// RecordEpochEnd precedes the effect that begins the epoch of nextStart.
+func (c *Catalog) RecordEpochEnd(nextStart uint64, acceptsLoss bool) {
+	end := &pb.EpochEnd{EpochStart: c.epochStart, NextStart: nextStart, LastSequence: max(c.sequence, c.recoveredSequence), LastNumber: c.lastNumber}
+	if c.epochEnds = append(slices.Clip(c.epochEnds), end); acceptsLoss {
+		c.rolledBackNumber = 0
+	}
+}
+
+// RecordRollback sets RolledBackNumber.
+func (c *Catalog) RecordRollback(lastKnownNumber uint64) { c.rolledBackNumber = lastKnownNumber }
+
+// RolledBackNumber is that of pb.CatalogHeader.
+func (c *Catalog) RolledBackNumber() uint64 { return c.rolledBackNumber }
+
+// FindRollback takes the archived sequence that a node has from the epoch of number.
+// It returns the last number before the recovery that lacked it, or zero if none did.
+func (c *Catalog) FindRollback(number, sequence uint64) uint64 {
+	for _, end := range slices.Backward(c.epochEnds) {
+		switch {
+		case number >= end.GetNextStart():
+			return 0
+		case number < end.GetEpochStart():
+		case sequence > end.GetLastSequence() || nodeprotocol.GetEpoch(number) > nodeprotocol.GetEpoch(end.GetEpochStart()):
+			return max(end.GetLastNumber(), 1)
+		default:
+			return 0
+		}
+	}
+	return 0
+}
+
+// ListLostNumbers is the function of that name for this catalog.
+func (c *Catalog) ListLostNumbers() []*pb.NumberRange {
+	return ListLostNumbers(c.lostHistories, c.epochEnds)
+}
+
+// ListLostNumbers returns the numbers of the accepted losses, and those that a recovery has skipped, which only another history can have issued.
+func ListLostNumbers(losses []*pb.LostHistory, ends []*pb.EpochEnd) (ranges []*pb.NumberRange) {
+	for _, lost := range losses {
+		ranges = append(ranges, &pb.NumberRange{First: lost.GetLastKnownNumber() + 1, Last: lost.GetNextNumber() - 1})
+	}
+	for _, end := range ends {
+		if first := (nodeprotocol.GetEpoch(end.GetEpochStart()) + 1) << nodeprotocol.EpochShift; first < end.GetNextStart() {
+			ranges = append(ranges, &pb.NumberRange{First: first, Last: end.GetNextStart() - 1})
+		}
+	}
+	return ranges
+}
+
+// ContainsNumber reports whether one of ranges includes number.
+func ContainsNumber(ranges []*pb.NumberRange, number uint64) bool {
+	return slices.ContainsFunc(ranges, func(numbers *pb.NumberRange) bool { return numbers.GetFirst() <= number && number <= numbers.GetLast() })
+}
