@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 )
 
 func TestNewLeaderRepairsACheckpointBesideADamagedFloor(t *testing.T) {
@@ -39,7 +39,7 @@ func TestNewLeaderRepairsACheckpointBesideADamagedFloor(t *testing.T) {
 }
 
 func TestNewLeaderRepairsAMissingCheckpointBesideADamagedFloor(t *testing.T) {
-	testenv.ExpectFailure(t, `checkpoints/\S+ is missing`)
+	t.Parallel()
 	checkRepairOfMissingCheckpoint(t, func(f fixture, floorKey string) { f.replaceObject(floorKey, []byte("other")) })
 }
 
@@ -59,4 +59,33 @@ func checkRepairOfMissingCheckpoint(t *testing.T, damageFloor func(f fixture, fl
 	f.appendRecords(writer, records, 10, 1)
 	f.compactLog(writer, records, 1)
 	assert.Equal(t, records, f.loadRecords())
+}
+
+func TestDamagedFloorLetsNoCollectedSegmentPassForTheHead(t *testing.T) {
+	t.Parallel()
+	for name, hasDelayedWrite := range map[string]bool{"a seal": false, "a delayed write": true} {
+		t.Run(name, func(t *testing.T) {
+			f, store := newMemoryFixture(t, issueScheduler(t))
+			records := generateRecords(8)
+			f.writeRecords(records[:2])
+			_, err := f.Seal(t.Context(), f.readHead(), archive.Seal{Epoch: 1, History: "second"})
+			require.NoError(t, err)
+			writer := f.NewWriter()
+			f.appendRecords(writer, records[:3], 2, 1)
+			f.compactLog(writer, records[:3], 1)
+			f.appendRecords(writer, records[:4], 3, 1)
+			delayedKey := getSegmentKey(int(f.readHead().Number))
+			delayed := f.readObject(delayedKey)
+			f.appendRecords(writer, records, 4, 1)
+			f.compactLog(writer, records, 1)
+			floors, log := f.listKeys("floors"), f.listKeys("log")
+			f.replaceObject(floors[len(floors)-1], []byte("other"))
+			store.isUnlisted[log[len(log)-1]], store.isUnlisted["checkpoints"], store.isUnlisted["heads"] = true, true, true
+			if hasDelayedWrite {
+				store.objects[delayedKey] = delayed
+			}
+			_, err = f.ReadHead(t.Context())
+			assert.ErrorIs(t, err, archive.ErrDamaged)
+		})
+	}
 }

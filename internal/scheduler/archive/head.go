@@ -142,7 +142,7 @@ func (a *Archive) readLastSegment(ctx context.Context, end logEnd, confirmed *He
 		return nil, newTruncationError(end.number, getLast(listed))
 	case isConfirmedNumber && (err == nil && head.Hash == confirmed.Hash || err != nil && end.isPresent):
 		return confirmed.copyWithFloor(end.floor), nil
-	case err == nil && end.floor.isDamaged:
+	case err == nil && end.floor.isDamaged && !a.isSegmentUncollected(ctx, head):
 		// A seal or a delayed write below the unknown floor has no successor either.
 		err = a.checkCheckpointIsUncollected(ctx, head)
 	}
@@ -153,6 +153,23 @@ func (a *Archive) readLastSegment(ctx context.Context, end logEnd, confirmed *He
 		return nil, err
 	}
 	return head.copyWithFloor(end.floor), nil
+}
+
+// isSegmentUncollected reports whether head has a companion that a collection of it would have deleted first:
+// its last predecessor that is no seal or, unless it is a seal itself, its head number.
+func (a *Archive) isSegmentUncollected(ctx context.Context, head *Head) bool {
+	if mark, err := a.readSmallObject(ctx, headDirectory, head.Number); err == nil && bytes.Equal(mark, head.Hash[:]) && !slices.Contains(head.Seals, head.Number) {
+		return true
+	}
+	first := head.Number - 1
+	for slices.Contains(head.Seals, first) {
+		first--
+	}
+	if first == 0 {
+		return false
+	}
+	_, err := a.readSegments(ctx, head, first, head.Number)
+	return err == nil
 }
 
 func newTruncationError(reachedNumber, lastNumber uint64) error {
