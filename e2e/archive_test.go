@@ -93,9 +93,11 @@ func TestRepairsAndDrainsResumeAfterAllWorkersRestartedWithoutTheArchive(t *test
 			for _, worker := range workers {
 				killNode(t, worker)
 			}
+			rebooted := w
+			rebooted.environment = append(slices.Clone(w.environment), "RUNTIME_DIRECTORY="+t.TempDir())
 			for index, worker := range workers {
 				if worker.Name != lost {
-					w.startNode(&workers[index])
+					rebooted.startNode(&workers[index])
 				}
 			}
 			w.waitUntilStatusNames("repairs have stopped")

@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -66,16 +65,18 @@ func TestDownloadFromAPeerKeepsBothBudgets(t *testing.T) {
 	for _, limitedRole := range []string{"sender", "receiver"} {
 		t.Run(limitedRole, func(t *testing.T) {
 			w := newWorkspace(t)
+			marks := w.getPath("marks")
+			w.environment = []string{"RUNTIME_DIRECTORY=" + marks}
 			dev := w.startDev("--workers", "2", "--gateways", "1", "--set", "heartbeat_interval=1s,cycle="+cycle.String())
 			w.runCommand("dataset create events --replicas 2")
 			w.putRows(rowCount, 0)
 			receiver, sender, expected := dev.getNode("worker-1"), dev.getNode("worker-2"), buildRows(0, rowCount, 0)
+			w.killArchiveStore(dev, marks)
 			for _, stopped := range []node{dev.getNode("gateway-1"), receiver, sender} {
 				killNode(t, stopped)
 			}
 			require.NoError(t, os.RemoveAll(receiver.DataDirectory))
-			// The origin keeps running, because a leader needs its archive once every worker has restarted.
-			require.NoError(t, os.RemoveAll(filepath.Join(dev.getNode("origin").DataDirectory, "objects", "events")))
+			time.Sleep(4 * time.Second) // The leader's last evidence expires.
 
 			budgets := map[string]string{"sender": "100MB/s", "receiver": "100MB/s", limitedRole: "200kB/s"}
 			relay, listener, isArmed := &meteredRelay{}, listenOnLoopback(t), make(chan struct{})

@@ -270,10 +270,27 @@ func (w workspace) startRewindableCluster() (dev *devCluster, rewindMachines fun
 	w.environment = []string{"RUNTIME_DIRECTORY=" + marks}
 	dev = w.startWithRows(2, 2, "heartbeat_interval=1s")
 	rewound := dev.getSchedulers()[:2]
+	// The workers' marks are in the same directory, but on other machines.
+	savedMarks := map[string][]byte{}
 	restartMachines := func(changeDirectory func(directory string) error) {
 		killNode(t, *rewound[0])
 		killNode(t, *rewound[1])
-		for _, directory := range []string{marks, rewound[0].DataDirectory, rewound[1].DataDirectory} {
+		paths, err := filepath.Glob(filepath.Join(marks, "*", "*.mark"))
+		require.NoError(t, err)
+		isSaved := len(savedMarks) > 0
+		for _, path := range paths {
+			if isSaved {
+				err = os.Remove(path)
+			} else {
+				savedMarks[path], err = os.ReadFile(path)
+			}
+			require.NoError(t, err)
+		}
+		require.NotEmpty(t, savedMarks)
+		for path, content := range savedMarks {
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+		for _, directory := range []string{rewound[0].DataDirectory, rewound[1].DataDirectory} {
 			require.NoError(t, changeDirectory(directory))
 		}
 		w.startNode(rewound[0])
@@ -308,19 +325,27 @@ func TestRewindWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
 		"workers lose their state file":          func(directory string) error { return os.RemoveAll(filepath.Join(directory, "worker.json")) },
 		"workers stop directly after the change": removeArchiveProof,
 	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorkspace(t)
-			dev, rewindMachines := w.startRewindableCluster()
-			gateway := w.rewindWithoutArchive(dev, rewindMachines, changeDisk)
-			w.getStatus()
-			assert.Contains(t, w.runFailingCommand("chunk list events"), "cannot prove that its catalog is current")
-			_, _, err := fetchRows(gateway, 100)
-			require.Error(t, err)
-			w.waitUntilStatusNames("no lease is renewed")
-			w.startNode(new(dev.getNode("origin")))
-			waitUntilNodeIsReady(t, gateway)
-			requireRevision(t, gateway, 1)
-		})
+		for suffix, lostMarks := range map[string]string{", and restart": "none", ", and reboot": "*.witness"} {
+			t.Run(name+suffix, func(t *testing.T) {
+				w := newWorkspace(t)
+				dev, rewindMachines := w.startRewindableCluster()
+				gateway := w.rewindWithoutArchive(dev, rewindMachines, func(directory string) error {
+					paths, err := filepath.Glob(filepath.Join(w.getPath("marks"), "*", lostMarks))
+					for _, path := range paths {
+						err = errors.Join(err, os.Remove(path))
+					}
+					return errors.Join(err, changeDisk(directory))
+				})
+				w.getStatus()
+				assert.Contains(t, w.runFailingCommand("chunk list events"), "cannot prove that its catalog is current")
+				_, _, err := fetchRows(gateway, 100)
+				require.Error(t, err)
+				w.waitUntilStatusNames("no lease is renewed")
+				w.startNode(new(dev.getNode("origin")))
+				waitUntilNodeIsReady(t, gateway)
+				requireRevision(t, gateway, 1)
+			})
+		}
 	}
 }
 
@@ -423,7 +448,8 @@ func TestNodesRestartWithoutTheArchive(t *testing.T) {
 	waitUntilNodeIsReady(t, gateway)
 	requireRevision(t, gateway, 0)
 
-	// Now no node can tell these schedulers from rewound ones.
+	// After a reboot of both, no node can tell these schedulers from rewound ones.
+	w.environment = []string{"RUNTIME_DIRECTORY=" + t.TempDir()}
 	restartNodes(&workers[0], &workers[1], &gateway)
 	w.waitUntilStatusNames("run 'chunksched recover'")
 	_, _, err := fetchRows(gateway, 100)

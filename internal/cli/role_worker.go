@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/base/markdir"
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/worker"
 )
@@ -27,7 +28,7 @@ func newWorkerCommand() *cobra.Command {
 		Example: `  chunksched worker --join "$TOKEN" --data-dir /var/lib/chunksched/worker --capacity 200GB \
     --download-budget 50GB/h --advertise-address alice.example.org:7401`,
 	}
-	config := worker.Config{SoftwareVersion: getVersion()}
+	config := worker.Config{SoftwareVersion: getVersion(), MarkDirectory: markdir.GetDefault()}
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for chunks and credentials")
 	addJoinFlags(flags, &config.JoinToken, &config.Schedulers)

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/base/markdir"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
@@ -152,7 +153,7 @@ func (s *server) openConsensus(config Config, listenAddress string) error {
 		AdvertiseAddress:  cmp.Or(config.AdvertiseAddress, config.Peers[s.process.Name], listenAddress),
 		Peers:             peerAddresses,
 		Directory:         config.DataDirectory,
-		MarkDirectory:     consensus.GetDefaultMarkDirectory(),
+		MarkDirectory:     markdir.GetDefault(),
 		CommandVersion:    catalog.BaseCommandVersion,
 		MaxCommandVersion: catalog.MaxCommandVersion,
 		Dial: func(ctx context.Context, name, address string) (net.Conn, error) {

@@ -30,6 +30,8 @@ const credentialsDirectory = "credentials"
 type Config struct {
 	// DataDirectory holds the chunks, the credentials and the control socket.
 	DataDirectory string
+	// MarkDirectory keeps the worker's vote across a restart; see package markdir. Empty keeps none.
+	MarkDirectory string
 	// JoinToken may be empty once DataDirectory has credentials.
 	JoinToken string
 	// Name follows "OPERATOR." in the name of a worker that joins with an invitation. Empty derives one from the machine.

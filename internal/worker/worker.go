@@ -80,6 +80,7 @@ type worker struct {
 	// timerDeadline is when timer fires, which may be before the core's deadline.
 	timerDeadline time.Duration
 	transfers     map[uint64]*transfer
+	witnessMark   *witnessMark
 	// clusterSaved is closed once the last SaveCluster is durable.
 	clusterSaved chan struct{}
 	// reconnecting means that the core has abandoned the current connection.
@@ -137,6 +138,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	if len(coreConfig.Partials) == 0 {
 		w.resumeAt.Store(new(w.startedAt))
 	}
+	w.witnessMark, coreConfig.Witness = openWitnessMark(config, coreConfig.ClusterID, w.logger)
 	w.core = workercore.New(coreConfig, w, 0)
 	for _, held := range coreConfig.Copies {
 		if held.IsUnreadable {
@@ -331,6 +333,10 @@ func (w *worker) SendReport(report *pb.WorkerReport) {
 	if nodeprotocol.GetEpoch(report.GetApplied()) > w.state.getState().Epoch {
 		return
 	}
+	if !w.witnessMark.storeReport(report.GetWitness()) {
+		// It must confirm nothing that the next process would forget.
+		report.Witness.Position, report.Witness.Challenge, report.Witness.HasLease, report.Witness.ExtendedLeaseNanoseconds = nil, 0, false, 0
+	}
 	report.Tunnels = w.tunnels.ListAddresses()
 	w.stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Report{Report: report}})
 }
@@ -352,6 +358,7 @@ func (w *worker) Reconnect(reason error) {
 
 // SaveCluster implements workercore.Output.
 func (w *worker) SaveCluster(clusterID string, number uint64) {
+	w.witnessMark.clusterID = clusterID
 	saved := make(chan struct{})
 	saveValues := func() error {
 		if err := w.store.SetClusterID(clusterID); err != nil {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
@@ -16,6 +15,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/markdir"
 )
 
 const (
@@ -23,15 +24,9 @@ const (
 	// markSize is one page, so that a killed process leaves a whole mark.
 	markSize      = 4096
 	markExtension = ".mark"
-	bootIDPath    = "/proc/sys/kernel/random/boot_id"
 	// orphanedMarkAge is the age at which the mark of a deleted data directory is removed.
 	orphanedMarkAge = 24 * time.Hour
 )
-
-// GetDefaultMarkDirectory returns the unit's runtime directory under systemd, and otherwise one in shared memory.
-func GetDefaultMarkDirectory() string {
-	return filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/dev/shm"), fmt.Sprint("chunksched-", os.Geteuid()))
-}
 
 // mark is the proof that a disk has lost nothing; see docs/recovery-rule.md. It needs
 // no vote, because every start abstains in the stored term.
@@ -77,30 +72,15 @@ func openMarkFile(config *Config, logger *slog.Logger) *markFile {
 	if config.MarkDirectory == "" {
 		return file
 	}
-	bootID, bootErr := os.ReadFile(bootIDPath)
+	bootID, bootErr := markdir.ReadBootID()
 	dataDirectory, pathErr := filepath.Abs(config.Directory)
-	if err := errors.Join(bootErr, pathErr, createPrivateDirectory(config.MarkDirectory)); err != nil {
+	if err := errors.Join(bootErr, pathErr, markdir.Create(config.MarkDirectory)); err != nil {
 		logger.Warn("cannot keep a recovery mark, so a restart will need both other schedulers", "error", err)
 		return file
 	}
-	file.directory, file.content.Directory, file.content.BootID = config.MarkDirectory, dataDirectory, string(bytes.TrimSpace(bootID))
+	file.directory, file.content.Directory, file.content.BootID = config.MarkDirectory, dataDirectory, bootID
 	removeOrphanedMarks(file.directory)
 	return file
-}
-
-func createPrivateDirectory(path string) error {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	info, err := os.Lstat(path)
-	if err != nil {
-		return err
-	}
-	owner := int(info.Sys().(*syscall.Stat_t).Uid)
-	if !info.IsDir() || owner != os.Geteuid() || info.Mode().Perm()&0o022 != 0 {
-		return fmt.Errorf("%s has owner %d and mode %s, expected a directory that only user %d can write", path, owner, info.Mode(), os.Geteuid())
-	}
-	return nil
 }
 
 // removeOrphanedMarks ignores errors: each costs one page of memory.
@@ -252,7 +232,7 @@ func (f *markFile) writeMark(path string, content mark) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
 	if errors.Is(err, os.ErrNotExist) {
 		// systemd-logind also removes the directory, when its user logs out.
-		err = createPrivateDirectory(f.directory)
+		err = markdir.Create(f.directory)
 		if err == nil {
 			file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 		}

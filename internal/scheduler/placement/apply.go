@@ -99,6 +99,7 @@ func (s *State) dispatchCommand(command *pb.Command) error {
 func (s *State) applyBarrier(barrier *pb.Barrier) {
 	s.watermark = max(s.watermark, min(barrier.GetWatermark(), s.number))
 	s.addElapsedTime(time.Duration(barrier.GetElapsedNanoseconds()), barrier.GetElapsedSince())
+	s.recordExtendedLease(time.Duration(barrier.GetExtendedLeaseNanoseconds()))
 	s.expireStagings()
 	s.closeUsageHour()
 	if barrier.GetGateways() != nil {

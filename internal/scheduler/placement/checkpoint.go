@@ -44,7 +44,8 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 		header: &pb.CheckpointHeader{
 			Number: s.number, Term: s.term, Watermark: s.watermark, LastWorker: s.lastWorker, HistoryStart: s.historyStart, Restoring: s.restoring,
 			Gateways: s.gateways, SilentGateways: s.silentGateways, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
-			UsageHourUnixSeconds: s.usageHour, ServedBatches: s.servedBatches,
+			ExtendedLeaseEndNanoseconds: int64(s.extendedLeaseEnd),
+			UsageHourUnixSeconds:        s.usageHour, ServedBatches: s.servedBatches,
 		},
 		versions: s.versions.TakeView(), workersBySlot: slices.Clone(s.context.workers),
 		preserved: map[Version]versionCopy{}, unarchived: s.unarchived, staged: s.staged.Values(),

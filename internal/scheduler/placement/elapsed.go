@@ -66,3 +66,12 @@ func (s *State) GetCommitAge(number uint64) time.Duration {
 	}
 	return s.elapsed - time.Duration(s.commitTimes[index].GetElapsedNanoseconds())
 }
+
+// ExtendedLeaseEnd is the value of Elapsed from which no worker has any of the extended witness leases so far.
+func (s *State) ExtendedLeaseEnd() time.Duration { return s.extendedLeaseEnd }
+
+func (s *State) recordExtendedLease(length time.Duration) {
+	if length > 0 {
+		s.extendedLeaseEnd = max(s.extendedLeaseEnd, s.elapsed+length)
+	}
+}

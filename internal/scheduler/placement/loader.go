@@ -120,6 +120,7 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.usageHour, s.servedBatches = header.GetUsageHourUnixSeconds(), header.GetServedBatches()
 	s.gateways, s.silentGateways = header.GetGateways(), header.GetSilentGateways()
 	s.elapsed, s.commitTimes = time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
+	s.extendedLeaseEnd = time.Duration(header.GetExtendedLeaseEndNanoseconds())
 	for _, id := range header.GetStartedChanges() {
 		change := s.PendingChange(id)
 		if change.IsZero() {

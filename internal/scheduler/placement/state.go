@@ -40,6 +40,8 @@ type State struct {
 	elapsed     time.Duration
 	commitTimes []*pb.CommitTime
 	suspects    map[Worker]bool
+	// extendedLeaseEnd is the elapsed time at which the last extended witness lease ends.
+	extendedLeaseEnd time.Duration
 
 	versions      idtable.Table[Version]
 	replaced      idtable.Table[Version]

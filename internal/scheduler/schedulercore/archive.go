@@ -195,7 +195,7 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 	formerSequence := l.getPublishableSequence()
 	progress.sequence = request.GetLastSequence()
 	progress.unarchivedBytes = sumRecordBytes(l.listUnarchivedRecords())
-	progress.confirmedAt, progress.isConfirmed = progress.requestedAt, true
+	progress.confirmedAt, progress.isConfirmed, l.fence.isArchivedRosterLost = progress.requestedAt, true, false
 	l.recordProof(progress.requestedAt, now)
 	l.requestPublication(formerSequence, now)
 }
@@ -234,7 +234,7 @@ func (l *leader) describeArchive(now time.Duration) *pb.ArchiveStatus {
 	if l.archive.failure != nil {
 		status.Problem = l.archive.failure.Error()
 	}
-	status.Problem = joinReasons(status.Problem, l.explainFence(now))
+	status.Problem = joinReasons(joinReasons(status.Problem, l.explainFence(now)), l.explainExtendedLeases(now))
 	if status.UnarchivedRecords > 0 || status.Problem != "" {
 		status.LagSeconds = (now - l.archive.currentAt).Seconds()
 	}

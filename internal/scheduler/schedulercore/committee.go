@@ -35,6 +35,8 @@ type committeeState struct {
 	memberLeases map[string]time.Duration
 	// expiryTimes maps each sequence to the time from which no lease is older than its record.
 	expiryTimes timeline.Timeline
+	// extendedExpiryTimes is the same for extended leases, in committed time.
+	extendedExpiryTimes timeline.Timeline
 	// digests caches those of unarchived records, by sequence.
 	digests map[uint64]uint64
 }
@@ -66,6 +68,8 @@ func (c *Core) updateCommittee(now time.Duration) bool {
 	}
 	committee.expiryTimes.Record(c.state.Catalog().Sequence(), committee.leasesExpireAt)
 	committee.expiryTimes.Trim(now)
+	committee.extendedExpiryTimes.Record(c.state.Catalog().Sequence(), c.state.ExtendedLeaseEnd())
+	committee.extendedExpiryTimes.Trim(c.state.Elapsed())
 	if len(c.state.UnarchivedRecords()) == 0 || len(committee.digests) > maxCommitteeSize {
 		clear(committee.digests)
 	}
@@ -124,7 +128,7 @@ func (c *Core) containsPosition(position *pb.CatalogPosition) bool {
 
 // canReplacePosition is false while the worker has a lease for records that this scheduler lacks.
 func (c *Core) canReplacePosition(witness *pb.WitnessReport) bool {
-	return witness != nil && (!witness.GetHasLease() || c.containsPosition(witness.GetPosition()))
+	return witness != nil && (!witness.GetHasLease() && !hasExtendedLease(witness) || c.containsPosition(witness.GetPosition()))
 }
 
 // pushPosition asks the committee to confirm the catalog's position without waiting for a barrier.
@@ -142,22 +146,30 @@ func (c *Core) pushPosition() {
 
 // getQuorumSequence returns the highest sequence without which most of members vote for no leader.
 func (l *leader) getQuorumSequence(members []string, now time.Duration) uint64 {
-	last := l.state.Catalog().Sequence()
 	if len(members) == 0 {
-		return last
+		return l.state.Catalog().Sequence()
 	}
+	sequences := l.listConfirmedSequences(members, func(name string) bool {
+		vote, hasReported := l.fence.votes[name]
+		return hasReported && vote.witness == nil || now >= l.core.committee.memberLeases[name]
+	})
+	sequence := max(sequences[(len(sequences)-1)/2], l.core.committee.expiryTimes.GetNumberAt(now))
+	return min(sequence, l.getExtendedQuorumSequence(members, now))
+}
+
+// listConfirmedSequences returns, in ascending order, the last sequence without which each of members votes for no leader.
+func (l *leader) listConfirmedSequences(members []string, lacksLease func(name string) bool) []uint64 {
 	sequences := make([]uint64, len(members))
 	for index, name := range members {
-		vote, hasReported := l.fence.votes[name]
-		switch position := vote.witness.GetPosition(); {
-		case hasReported && vote.witness == nil, now >= l.core.committee.memberLeases[name]:
-			sequences[index] = last
+		switch position := l.fence.votes[name].witness.GetPosition(); {
+		case lacksLease(name):
+			sequences[index] = l.state.Catalog().Sequence()
 		case position.GetEpoch() == l.state.Catalog().Epoch() && l.core.containsPosition(position):
 			sequences[index] = position.GetSequence()
 		}
 	}
 	slices.Sort(sequences)
-	return max(sequences[(len(sequences)-1)/2], l.core.committee.expiryTimes.GetNumberAt(now))
+	return sequences
 }
 
 // updateWitnessedSequence requests a cycle if a publication has been waiting for the committee.

@@ -12,7 +12,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func (w *scriptedWorker) loseMemory() { w.position, w.challenge, w.leaseExpiresAt = nil, 0, 0 }
+func (w *scriptedWorker) loseMemory() {
+	w.position, w.challenge, w.leaseExpiresAt, w.extendedLeaseExpiresAt = nil, 0, 0, 0
+}
 
 func TestRewoundLeaderRenewsNoLeaseWithoutTheArchive(t *testing.T) {
 	for name, injectFault := range map[string]func(h *harness){

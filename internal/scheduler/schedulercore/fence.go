@@ -18,6 +18,8 @@ import (
 //
 // A rewind restores that evidence together with the clock. So a report is acknowledged only after
 // a proof that began later: a read of the archive's head, or the votes of half of the committee.
+//
+// In both cases, the votes of a majority under extended leases replace those of half under ordinary ones.
 
 type fence struct {
 	// votes has an entry for each worker that has reported in this term.
@@ -32,6 +34,12 @@ type fence struct {
 	firstRequestAt, lastRequestAt time.Duration
 	// Until waivedUntil, an administrator's command replaces all evidence.
 	waivedUntil time.Duration
+	// lostWorkers were silent at that command, and have been since. isArchivedRosterLost means that they
+	// are most of the archived roster, so that a recovery would need that command too.
+	lostWorkers          map[string]bool
+	isArchivedRosterLost bool
+	// extendedAt is the time of the last barrier that has extended leases, or else the start of the term.
+	extendedAt time.Duration
 	// hasConflict means that the log lacks commits. It lasts for the term.
 	hasConflict      bool
 	isRosterProposed bool
@@ -40,13 +48,18 @@ type fence struct {
 type workerVote struct {
 	// witness is that of the last report.
 	witness *pb.WitnessReport
-	// If hasVoted, the last vote arrived at receivedAt, and was cast after challengedAt.
-	hasVoted                 bool
+	// These are the last votes under each kind of lease.
+	ordinary, extended voteTimes
+}
+
+// voteTimes says that a vote, if isCast, arrived at receivedAt, and was cast after challengedAt.
+type voteTimes struct {
+	isCast                   bool
 	receivedAt, challengedAt time.Duration
 }
 
 func newFence(now time.Duration) fence {
-	return fence{votes: map[string]workerVote{}, reportsCountAt: now, provenAt: -1, firstRequestAt: timeline.Never}
+	return fence{votes: map[string]workerVote{}, reportsCountAt: now, extendedAt: now, provenAt: -1, firstRequestAt: timeline.Never}
 }
 
 func (l *leader) getFenceTimeout() time.Duration { return l.settings.SilenceTimeout() }
@@ -63,10 +76,17 @@ func (l *leader) observeWorkerContact(report *pb.WorkerReport, now time.Duration
 	vote := l.fence.votes[report.GetName()]
 	if vote.witness = report.GetWitness(); report.GetApplied() > l.state.Number() {
 		l.witnesses.recordNumber(report.GetName(), report.GetApplied())
-	} else if vote.witness.GetHasLease() && l.core.containsPosition(vote.witness.GetPosition()) {
-		vote.hasVoted, vote.receivedAt, vote.challengedAt = true, now, l.decodeChallenge(vote.witness.GetChallenge(), now)
+	} else if l.core.containsPosition(vote.witness.GetPosition()) {
+		times := voteTimes{isCast: true, receivedAt: now, challengedAt: l.decodeChallenge(vote.witness.GetChallenge(), now)}
+		if vote.witness.GetHasLease() {
+			vote.ordinary = times
+		}
+		if hasExtendedLease(vote.witness) {
+			vote.extended = times
+		}
 	}
 	l.fence.votes[report.GetName()] = vote
+	delete(l.fence.lostWorkers, report.GetName())
 }
 
 // encodeChallenge offsets the clock, so that the challenges of different processes do not overlap.
@@ -88,6 +108,7 @@ func (l *leader) prepareNextProof(barrier *pb.Barrier, now time.Duration) {
 	barrier.Challenge, l.archive.pollAt = l.encodeChallenge(now), min(l.archive.pollAt, now+interval*7/8)
 	if barrier.RequestsVotes = l.state.Catalog().ArchiveURL() != "" && (!l.archive.isConfirmed || now-l.archive.confirmedAt > interval); barrier.RequestsVotes {
 		l.fence.awaitProof(now)
+		l.extendLeases(barrier, now)
 	}
 }
 
@@ -138,23 +159,33 @@ func (l *leader) recordProof(startedAt, now time.Duration) {
 	}
 }
 
-func (l *leader) recordCommitteeProof(now time.Duration) {
-	getHalfTime := func(members []string) time.Duration {
-		var times []time.Duration
-		for _, name := range members {
-			if vote := l.fence.votes[name]; vote.hasVoted {
-				times = append(times, vote.challengedAt)
-			}
+// getQuorumTime returns the latest time that getTime reaches for a quorum of members, or a negative one.
+func (l *leader) getQuorumTime(members []string, getTime func(voteTimes) time.Duration) time.Duration {
+	var ordinary, extended []time.Duration
+	for _, name := range members {
+		vote := l.fence.votes[name]
+		if vote.ordinary.isCast {
+			ordinary = append(ordinary, getTime(vote.ordinary))
 		}
-		if len(members) == 0 || 2*len(times) < len(members) {
+		if vote.extended.isCast {
+			extended = append(extended, getTime(vote.extended))
+		}
+	}
+	selectTime := func(times []time.Duration, count int) time.Duration {
+		if count == 0 || len(times) < count {
 			return -1
 		}
 		slices.Sort(times)
-		return times[len(times)-(len(members)+1)/2]
+		return times[len(times)-count]
 	}
-	provenAt := getHalfTime(l.core.committee.members)
+	return max(selectTime(ordinary, (len(members)+1)/2), selectTime(extended, len(members)/2+1))
+}
+
+func (l *leader) recordCommitteeProof(now time.Duration) {
+	getChallengeTime := func(vote voteTimes) time.Duration { return vote.challengedAt }
+	provenAt := l.getQuorumTime(l.core.committee.members, getChallengeTime)
 	if !l.isRosterDurable() {
-		provenAt = min(provenAt, getHalfTime(l.core.committee.previousMembers))
+		provenAt = min(provenAt, l.getQuorumTime(l.core.committee.previousMembers, getChallengeTime))
 	}
 	l.recordProof(provenAt, now)
 }
@@ -177,12 +208,27 @@ func (l *leader) needsEvidence(now time.Duration) bool {
 	return l.state.Catalog().ArchiveURL() != "" && now >= l.fence.waivedUntil
 }
 
-// waiveFence lets the workers catch up from a leader that has neither the archive nor their votes.
+// waiveFence lets the workers catch up from a leader that has neither the archive nor their votes, and gives up the silent ones.
 func (l *leader) waiveFence(now time.Duration) bool {
-	if l.fence.hasConflict || l.explainFence(now) == "" {
+	f, isFenced := &l.fence, l.explainFence(now) != ""
+	if f.hasConflict || !isFenced && l.explainExtendedLeases(now) == "" {
 		return false
 	}
-	l.fence.waivedUntil = now + l.settings.WitnessLease()
+	roster := l.state.Catalog().Roster()
+	f.lostWorkers = map[string]bool{}
+	for _, name := range slices.Concat(roster.GetNames(), roster.GetPreviousNames()) {
+		if tracker := l.workers.byName[name]; tracker == nil || now-tracker.heardAt >= l.getFenceTimeout() {
+			f.lostWorkers[name] = true
+		}
+	}
+	if isFenced {
+		archived := roster.GetNames()
+		if !l.isRosterDurable() {
+			archived = roster.GetPreviousNames()
+		}
+		f.waivedUntil = now + l.settings.WitnessLease()
+		f.isArchivedRosterLost = f.isArchivedRosterLost || 2*countNames(archived, func(name string) bool { return f.lostWorkers[name] }) > len(archived)
+	}
 	return true
 }
 
@@ -194,12 +240,11 @@ func (l *leader) isFenced(now time.Duration) bool {
 	if l.archive.isConfirmed && now < l.archive.confirmedAt+l.getFenceTimeout() || !l.needsEvidence(now) {
 		return false
 	}
-	hasRecentVote := func(name string) bool {
-		vote := l.fence.votes[name]
-		return vote.hasVoted && vote.receivedAt >= l.fence.reportsCountAt && now < vote.receivedAt+l.getFenceTimeout()
+	hasQuorum := func(names []string) bool {
+		receivedAt := l.getQuorumTime(names, func(vote voteTimes) time.Duration { return vote.receivedAt })
+		return receivedAt >= l.fence.reportsCountAt && now < receivedAt+l.getFenceTimeout()
 	}
-	hasHalf := func(names []string) bool { return len(names) > 0 && 2*countNames(names, hasRecentVote) >= len(names) }
-	return !hasHalf(l.getRoster()) || !l.isRosterDurable() && !hasHalf(l.state.Catalog().Roster().GetPreviousNames())
+	return !hasQuorum(l.getRoster()) || !l.isRosterDurable() && !hasQuorum(l.state.Catalog().Roster().GetPreviousNames())
 }
 
 // explainFence returns "" unless the leader is fenced.
@@ -208,7 +253,7 @@ func (l *leader) explainFence(now time.Duration) string {
 	case l.fence.hasConflict:
 		return "the schedulers have lost commits, and must recover from the archive"
 	case l.isFenced(now) && now-l.startedAt > l.getFenceTimeout(), now-max(l.fence.provenAt, l.startedAt) > l.settings.WitnessLease():
-		return "most workers are silent too, or have restarted, so repairs have stopped and no lease is renewed; " +
+		return "most workers are silent too, or have rebooted, so repairs have stopped and no lease is renewed; " +
 			"if no scheduler's disk or machine was rolled back, run 'chunksched recover'"
 	}
 	return ""
@@ -217,7 +262,8 @@ func (l *leader) explainFence(now time.Duration) string {
 func (l *leader) getRoster() []string { return l.state.Catalog().Roster().GetNames() }
 
 func (l *leader) isRosterDurable() bool {
-	return l.state.Catalog().Roster().GetSequence() <= max(l.state.ArchivedSequence(), l.getPublishableSequence())
+	sequence := l.state.Catalog().Roster().GetSequence()
+	return sequence <= max(l.state.ArchivedSequence(), l.getPublishableSequence()) || l.fence.isArchivedRosterLost && sequence <= l.fence.witnessedSequence
 }
 
 // updateRoster keeps at most one update unarchived, so that a recovery finds one of the two rosters that isFenced counts.

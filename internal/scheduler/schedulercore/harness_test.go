@@ -71,9 +71,9 @@ type scriptedWorker struct {
 	unknown                                    []*pb.UnknownCopy
 	lastAssignment                             *pb.Assignment
 	// These are the state of workercore.witnessState.
-	position       *pb.CatalogPosition
-	challenge      uint64
-	leaseExpiresAt time.Duration
+	position                               *pb.CatalogPosition
+	challenge                              uint64
+	leaseExpiresAt, extendedLeaseExpiresAt time.Duration
 	// findings are added to each report.
 	findings pb.WorkerReport
 	// tunnels is that of its reports.
@@ -142,6 +142,9 @@ func (h *harness) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerU
 		worker.isReportDue = worker.isReportDue || heartbeat.ReportNow
 		if heartbeat.AcknowledgedSequence != 0 {
 			worker.leaseExpiresAt = time.Duration(heartbeat.AcknowledgedSequence) + h.machine.State().Settings().WitnessLease()
+		}
+		if heartbeat.ExtendedLeaseNanoseconds != nil {
+			worker.extendedLeaseExpiresAt = time.Duration(heartbeat.AcknowledgedSequence) + time.Duration(heartbeat.GetExtendedLeaseNanoseconds())
 		}
 	}
 	if !worker.isFrozen {
@@ -281,6 +284,7 @@ func (h *harness) sendDueReports() {
 			report.Spec.FeatureLevel = nodeprotocol.FeatureLevel
 			if !worker.isLastRelease {
 				report.Witness = &pb.WitnessReport{Position: worker.position, Challenge: worker.challenge, HasLease: h.now < worker.leaseExpiresAt, SentAt: uint64(h.now)}
+				report.Witness.ExtendedLeaseNanoseconds = int64(max(worker.extendedLeaseExpiresAt-h.now, 0))
 			}
 			proto.Merge(report, &worker.findings)
 			h.core.ReceiveWorkerReport(schedulercore.StreamID(i), report, h.now)

@@ -1,7 +1,6 @@
 package schedulercore_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -15,36 +14,14 @@ import (
 
 // These tests show open bugs; see journal/bugs/open-faults-of-recoveries.md.
 
-func TestLeasesAreRenewedThroughoutAnArchiveOutage(t *testing.T) {
+func TestLeasesOutlastTheLossOfMostVotesInAnArchiveOutage(t *testing.T) {
 	for name, injectFault := range map[string]func(h *harness){
-		"workers restart": func(h *harness) {
-			h.setWorkersSilent(true)
-			h.runFor(time.Minute)
-			h.restartWorkers()
-		},
-		"workers are cut off": func(h *harness) {
-			h.setWorkersSilent(true)
-			h.runFor(time.Minute)
-			h.setWorkersSilent(false)
-		},
-		"workers are replaced": func(h *harness) {
-			for index := range 3 {
-				h.addWorkers(1)
-				h.workers[index].isSilent = true
-				h.runFor(5 * time.Minute)
-			}
-		},
+		"workers reboot":       (*harness).rebootWorkersTogether,
+		"workers are replaced": func(h *harness) { h.replaceWorkers(0, 3) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			testenv.ExpectFailure(t, "no lease is renewed")
-			h := newHarness(t, 4)
-			h.reportFromGateway(0)
-			h.archiveErr = errors.New("timeout")
-			h.runFor(10 * time.Second)
-			require.True(t, h.isLeaseRenewed())
-			injectFault(h)
-			h.runFor(time.Minute)
-			require.True(t, h.isLeaseRenewed(), "no lease is renewed")
+			checkLeasesInArchiveOutage(t, injectFault)
 		})
 	}
 }

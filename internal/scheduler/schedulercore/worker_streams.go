@@ -236,6 +236,7 @@ func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 				heartbeat.AcknowledgedSequence = stream.acknowledged
 			}
 		}
+		setExtendedLease(heartbeat, barrier, stream.witness)
 		c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}})
 	}
 }

@@ -34,9 +34,11 @@ type Config struct {
 	ArchivedSequence uint64
 	// ArchiveProof is the last result of GetArchiveProof.
 	ArchiveProof *pb.ArchiveProof
-	Copies       []Copy
-	Partials     []Partial
-	Leaving      bool
+	// Witness is that of the last report of an earlier process, with the leases that remain now, or nil.
+	Witness  *pb.WitnessReport
+	Copies   []Copy
+	Partials []Partial
+	Leaving  bool
 	// HasLocalFile, if set, reports whether the adopt directory has a file with the
 	// chunk's size and SHA-256.
 	HasLocalFile func(chunk *pb.ChunkSpec) bool
@@ -162,6 +164,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 
 		storedArchivedSequence: config.ArchivedSequence,
 		archiveProof:           config.ArchiveProof,
+		witness:                resumeWitness(config.Witness, now),
 		replicas:               make(map[uint64]replica, len(config.Copies)),
 		referenceCounts:        map[sharedFile]int32{},
 		downloads:              map[uint64]*download{},

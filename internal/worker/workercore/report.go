@@ -115,7 +115,7 @@ func (c *Core) sendReport(now time.Duration) {
 		ReceivedBytes:    c.session.receivedBytes,
 		BusyNanoseconds:  int64(c.session.busyTime),
 		ArchivedSequence: c.archivedSequence,
-		Witness:          c.witness.buildReport(now),
+		Witness:          c.witness.buildReport(nodeprotocol.GetEpoch(c.highestNumber), now),
 		BuildRate:        c.builds.getRate(),
 		Leaving:          c.leaving,
 		DiskError:        c.diskError,

@@ -217,7 +217,9 @@ type CheckpointHeader struct {
 	// The sum of Barrier.elapsed_nanoseconds.
 	ElapsedNanoseconds int64         `protobuf:"varint,18,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
 	CommitTimes        []*CommitTime `protobuf:"bytes,19,rep,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
-	StartedChanges     []uint64      `protobuf:"varint,21,rep,packed,name=started_changes,json=startedChanges,proto3" json:"started_changes,omitempty"`
+	// The elapsed time at which the last extended witness lease ends.
+	ExtendedLeaseEndNanoseconds int64    `protobuf:"varint,530,opt,name=extended_lease_end_nanoseconds,json=extendedLeaseEndNanoseconds,proto3" json:"extended_lease_end_nanoseconds,omitempty"`
+	StartedChanges              []uint64 `protobuf:"varint,21,rep,packed,name=started_changes,json=startedChanges,proto3" json:"started_changes,omitempty"`
 	// Those of the snapshot, if they differ from the catalog's.
 	RoutedSettings *Settings `protobuf:"bytes,22,opt,name=routed_settings,json=routedSettings,proto3" json:"routed_settings,omitempty"`
 	// The last batch of each recent gateway process, oldest first.
@@ -326,6 +328,13 @@ func (x *CheckpointHeader) GetCommitTimes() []*CommitTime {
 		return x.CommitTimes
 	}
 	return nil
+}
+
+func (x *CheckpointHeader) GetExtendedLeaseEndNanoseconds() int64 {
+	if x != nil {
+		return x.ExtendedLeaseEndNanoseconds
+	}
+	return 0
 }
 
 func (x *CheckpointHeader) GetStartedChanges() []uint64 {
@@ -776,7 +785,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06staged\x18\x12 \x01(\v2\x1b.chunksched.v1.StagedEffectH\x00R\x06staged\x12\x12\n" +
 	"\x03end\x18\t \x01(\bH\x00R\x03endB\b\n" +
 	"\x06recordJ\x04\b\x03\x10\tJ\x04\b\n" +
-	"\x10\x0eJ\x04\b\x0f\x10\x10\"\x91\x05\n" +
+	"\x10\x0eJ\x04\b\x0f\x10\x10\"\xd7\x05\n" +
 	"\x10CheckpointHeader\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1c\n" +
@@ -788,7 +797,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\bgateways\x18\x0f \x03(\tR\bgateways\x12'\n" +
 	"\x0fsilent_gateways\x18\x10 \x03(\tR\x0esilentGateways\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x12 \x01(\x03R\x12elapsedNanoseconds\x12<\n" +
-	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\x12'\n" +
+	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\x12D\n" +
+	"\x1eextended_lease_end_nanoseconds\x18\x92\x04 \x01(\x03R\x1bextendedLeaseEndNanoseconds\x12'\n" +
 	"\x0fstarted_changes\x18\x15 \x03(\x04R\x0estartedChanges\x12@\n" +
 	"\x0frouted_settings\x18\x16 \x01(\v2\x17.chunksched.v1.SettingsR\x0eroutedSettings\x12B\n" +
 	"\x0eserved_batches\x18\xc8\x01 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x126\n" +

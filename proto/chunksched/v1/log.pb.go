@@ -425,6 +425,8 @@ type Barrier struct {
 	Challenge uint64 `protobuf:"fixed64,41,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// The leader cannot read the archive, so the committee must vote without delay.
 	RequestsVotes bool `protobuf:"varint,42,opt,name=requests_votes,json=requestsVotes,proto3" json:"requests_votes,omitempty"`
+	// The archive is down, so each worker that this periodic barrier acknowledges gets an extended lease of this length.
+	ExtendedLeaseNanoseconds int64 `protobuf:"varint,530,opt,name=extended_lease_nanoseconds,json=extendedLeaseNanoseconds,proto3" json:"extended_lease_nanoseconds,omitempty"`
 	// The full snapshots that gateways are receiving, set in a periodic barrier. Every scheduler keeps them.
 	TransferNumbers []uint64 `protobuf:"varint,50,rep,packed,name=transfer_numbers,json=transferNumbers,proto3" json:"transfer_numbers,omitempty"`
 	// Set in a periodic barrier. Only the cores read it.
@@ -531,6 +533,13 @@ func (x *Barrier) GetRequestsVotes() bool {
 		return x.RequestsVotes
 	}
 	return false
+}
+
+func (x *Barrier) GetExtendedLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.ExtendedLeaseNanoseconds
+	}
+	return 0
 }
 
 func (x *Barrier) GetTransferNumbers() []uint64 {
@@ -1172,7 +1181,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x12+\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12+\n" +
 	"\x11archived_sequence\x18\x18 \x01(\x04R\x10archivedSequenceB\t\n" +
-	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\x88\x04\n" +
+	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\xc7\x04\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -1183,7 +1192,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\relapsed_since\x18\a \x01(\x04R\felapsedSince\x123\n" +
 	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\x12\x1c\n" +
 	"\tchallenge\x18) \x01(\x06R\tchallenge\x12%\n" +
-	"\x0erequests_votes\x18* \x01(\bR\rrequestsVotes\x12)\n" +
+	"\x0erequests_votes\x18* \x01(\bR\rrequestsVotes\x12=\n" +
+	"\x1aextended_lease_nanoseconds\x18\x92\x04 \x01(\x03R\x18extendedLeaseNanoseconds\x12)\n" +
 	"\x10transfer_numbers\x182 \x03(\x04R\x0ftransferNumbers\x121\n" +
 	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b(\x10)J\x04\b\x14\x10\x18\"H\n" +
 	"\x0eCatalogEffects\x126\n" +

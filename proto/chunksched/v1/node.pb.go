@@ -612,6 +612,8 @@ type Heartbeat struct {
 	// Workers only: if set, the values for WitnessReport.
 	Position  *CatalogPosition `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	Challenge uint64           `protobuf:"fixed64,6,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// Workers only: if set, the length of the extended lease from acknowledged_sequence on. Zero ends it.
+	ExtendedLeaseNanoseconds *int64 `protobuf:"varint,530,opt,name=extended_lease_nanoseconds,json=extendedLeaseNanoseconds,proto3,oneof" json:"extended_lease_nanoseconds,omitempty"`
 	// For gateways, and for workers that have a WorkerRoute. Set if the stream has not had this list.
 	Relays        *RelayList `protobuf:"bytes,210,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -711,6 +713,13 @@ func (x *Heartbeat) GetChallenge() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetExtendedLeaseNanoseconds() int64 {
+	if x != nil && x.ExtendedLeaseNanoseconds != nil {
+		return *x.ExtendedLeaseNanoseconds
+	}
+	return 0
+}
+
 func (x *Heartbeat) GetRelays() *RelayList {
 	if x != nil {
 		return x.Relays
@@ -785,12 +794,16 @@ type WitnessReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Position  *CatalogPosition       `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Challenge uint64                 `protobuf:"fixed64,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	// The vote counts: a report that this process sent within Settings.WitnessLease was acknowledged.
+	// The vote counts: a report that this worker sent within Settings.WitnessLease was acknowledged.
 	HasLease bool `protobuf:"varint,3,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
 	// The worker's monotonic clock, in nanoseconds.
-	SentAt        uint64 `protobuf:"varint,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SentAt uint64 `protobuf:"varint,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	// What remains of the lease, and of the extended one that a leader grants in an outage of the archive.
+	// Both are zero once the worker has applied a later epoch than that of `position`.
+	LeaseNanoseconds         int64 `protobuf:"varint,530,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
+	ExtendedLeaseNanoseconds int64 `protobuf:"varint,531,opt,name=extended_lease_nanoseconds,json=extendedLeaseNanoseconds,proto3" json:"extended_lease_nanoseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *WitnessReport) Reset() {
@@ -847,6 +860,20 @@ func (x *WitnessReport) GetHasLease() bool {
 func (x *WitnessReport) GetSentAt() uint64 {
 	if x != nil {
 		return x.SentAt
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.LeaseNanoseconds
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetExtendedLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.ExtendedLeaseNanoseconds
 	}
 	return 0
 }
@@ -4571,7 +4598,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xd0\x03\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xb3\x04\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
@@ -4582,17 +4609,21 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\trestoring\x18\x04 \x01(\bR\trestoring\x12/\n" +
 	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReads\x12:\n" +
 	"\bposition\x18\x05 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
-	"\tchallenge\x18\x06 \x01(\x06R\tchallenge\x121\n" +
-	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b\x1f\x10 J\x04\b(\x10)\"[\n" +
+	"\tchallenge\x18\x06 \x01(\x06R\tchallenge\x12B\n" +
+	"\x1aextended_lease_nanoseconds\x18\x92\x04 \x01(\x03H\x00R\x18extendedLeaseNanoseconds\x88\x01\x01\x121\n" +
+	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysB\x1d\n" +
+	"\x1b_extended_lease_nanosecondsJ\x04\b\x1f\x10 J\x04\b(\x10)\"[\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x9f\x01\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x8c\x02\n" +
 	"\rWitnessReport\x12:\n" +
 	"\bposition\x18\x01 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x1b\n" +
 	"\thas_lease\x18\x03 \x01(\bR\bhasLease\x12\x17\n" +
-	"\asent_at\x18\x04 \x01(\x04R\x06sentAt\"\x7f\n" +
+	"\asent_at\x18\x04 \x01(\x04R\x06sentAt\x12,\n" +
+	"\x11lease_nanoseconds\x18\x92\x04 \x01(\x03R\x10leaseNanoseconds\x12=\n" +
+	"\x1aextended_lease_nanoseconds\x18\x93\x04 \x01(\x03R\x18extendedLeaseNanoseconds\"\x7f\n" +
 	"\rWorkerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerReportH\x00R\x06reportB\t\n" +
@@ -5138,6 +5169,7 @@ func file_chunksched_v1_node_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
+	file_chunksched_v1_node_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_node_proto_msgTypes[9].OneofWrappers = []any{
 		(*WorkerMessage_Hello)(nil),
 		(*WorkerMessage_Report)(nil),

@@ -1,0 +1,60 @@
+package schedulercore
+
+import (
+	"time"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file lets votes outlast a gap in an outage of the archive, in which no leader has the proof to grant a new lease.
+// Such a lease lasts as long as a gateway's. A publication waits until half of the committee has its record or no such lease.
+
+// extendedLeaseVersion is the first command version of which every leader waits for that.
+const extendedLeaseVersion = 5
+
+func hasExtendedLease(witness *pb.WitnessReport) bool {
+	return witness.GetExtendedLeaseNanoseconds() > 0
+}
+
+// extendLeases takes a periodic barrier that requests votes. One slow answer is no outage.
+func (l *leader) extendLeases(barrier *pb.Barrier, now time.Duration) {
+	isOutage := l.archive.failure != nil || l.archive.request != nil && now-l.archive.requestedAt > 2*l.settings.HeartbeatInterval
+	if isOutage && !l.isFenced(now) && l.state.CommandVersion() >= extendedLeaseVersion {
+		barrier.ExtendedLeaseNanoseconds, l.fence.extendedAt = int64(l.settings.GraceWindow), now
+	}
+}
+
+// setExtendedLease leaves the lease as it is while the leader has yet to hear from the archive.
+func setExtendedLease(heartbeat *pb.Heartbeat, barrier *pb.Barrier, witness *pb.WitnessReport) {
+	if length := barrier.GetExtendedLeaseNanoseconds(); length > 0 && heartbeat.GetAcknowledgedSequence() != 0 || !barrier.GetRequestsVotes() && hasExtendedLease(witness) {
+		heartbeat.ExtendedLeaseNanoseconds = &length
+	}
+}
+
+// getExtendedQuorumSequence returns the highest sequence without which half of members cast no extended vote.
+func (l *leader) getExtendedQuorumSequence(members []string, now time.Duration) uint64 {
+	// A lease that follows a record comes with its position.
+	expiredSequence := l.core.committee.extendedExpiryTimes.GetNumberAt(l.state.Elapsed())
+	if len(members) == 0 || expiredSequence == l.state.Catalog().Sequence() {
+		return l.state.Catalog().Sequence()
+	}
+	sequences := l.listConfirmedSequences(members, func(name string) bool {
+		vote, hasReported := l.fence.votes[name]
+		// An earlier report may precede a heartbeat in transit.
+		isCurrent := vote.witness == nil || l.decodeChallenge(vote.witness.GetChallenge(), now) > l.fence.extendedAt
+		return hasReported && isCurrent && !hasExtendedLease(vote.witness) || l.fence.lostWorkers[name]
+	})
+	return max(sequences[len(sequences)/2], expiredSequence)
+}
+
+// explainExtendedLeases returns "" unless the archive answers, and publications wait for absent workers' extended leases.
+func (l *leader) explainExtendedLeases(now time.Duration) string {
+	sequence := l.getExtendedQuorumSequence(l.core.committee.members, now)
+	if !l.isRosterDurable() {
+		sequence = min(sequence, l.getExtendedQuorumSequence(l.core.committee.previousMembers, now))
+	}
+	if max(sequence, l.state.ArchivedSequence()) >= l.core.GetArchivedSequence() || now-l.fence.extendedAt < l.getFenceTimeout() {
+		return ""
+	}
+	return "most workers have been silent since its outage, so changes wait for up to grace_window; if those are lost, run 'chunksched recover'"
+}
