@@ -118,7 +118,7 @@ func (h *objectHandler) servePut(writer http.ResponseWriter, request *http.Reque
 		h.writeStoreError(writer, key, err)
 		return
 	}
-	created, err := h.store.put(key, digest, request.Body)
+	created, err := h.store.put(key, digest, &headroomReader{content: request.Body, directory: h.store.data.Name(), remainingBytes: request.ContentLength})
 	if err != nil {
 		h.writeStoreError(writer, key, err)
 		return

@@ -8,8 +8,10 @@
 
 **Fix.** The origin keeps a file `archive-reserve`, which it shrinks when a write of the archive finds the disk full. An upload first refills it, or is refused with the remedy.
 
-**Open.** Another tester exhausted the reserve with one import of 80,000 chunks from another origin, which needs no upload. The log is ordered, so the collection's record cannot precede the import's, and a larger reserve only moves the limit. A fix has to refuse submissions before their commit while the archive's disk is full, which the leader cannot see.
+Another tester exhausted that reserve with one import of 80,000 chunks from another origin, which needs no upload. The log is ordered, so the collection's record cannot precede the import's. Uploads now also leave 512 MiB free, or a quarter of a smaller disk. That holds the records of about three million chunks, and checkpoints bound the log.
 
-**Cost.** 4 MiB of each file origin's disk.
+**Open.** If another program fills the disk, only the reserve is left. Allocating all 512 MiB would burden every small installation, and deleting before the record is archived would let a delayed DELETE hit an upload that a recovery reuses. That program's files are the remedy.
 
-**Tests.** `TestFullFileOriginStillWritesTheArchive`, `TestFullFileOriginArchivesALargeImportBeforeACollection` (expected to fail).
+**Cost.** Up to 516 MiB of each file origin's disk, and one `statfs` for each 4 MiB of an upload.
+
+**Tests.** `TestFullFileOriginStillWritesTheArchive`, `TestUploadsLeaveTheArchiveSpaceForALargeImport`, `TestFullFileOriginArchivesALargeImportBeforeACollection` (expected to fail).

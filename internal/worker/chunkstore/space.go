@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"syscall"
+
+	"github.com/fathom-archive/chunksched/internal/base/diskspace"
 )
 
 // This file keeps the store from filling its file system (journal/home-machines.md).
@@ -46,7 +48,7 @@ func (s *Store) MeasureSpace() (Space, error) {
 }
 
 func computeSpace(status *syscall.Statfs_t) Space {
-	blockSize := getFragmentSize(status)
+	blockSize := diskspace.GetFragmentSize(status)
 	if status.Blocks == 0 || blockSize <= 0 || status.Bavail > uint64(UnlimitedSpace.AvailableBytes/blockSize) {
 		return UnlimitedSpace
 	}

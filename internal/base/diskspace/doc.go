@@ -1,0 +1,2 @@
+// Package diskspace interprets the result of statfs on each system.
+package diskspace
