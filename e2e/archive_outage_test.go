@@ -22,7 +22,9 @@ func (w workspace) killArchiveStore(dev *devCluster, marks string) {
 		}))
 	}
 	workerCount := len(dev.listNodes("worker"))
-	waitUntil(w.t, "each worker votes", func() bool { return countMarks("has_lease") == workerCount && w.getArchiveStatus().UnarchivedRecords == 0 })
+	waitUntil(w.t, "each worker votes", func() bool {
+		return countMarks("has_lease") == workerCount && w.getArchiveStatus().UnarchivedRecords == 0
+	})
 	killNode(w.t, dev.getNode("origin"))
 	waitUntil(w.t, "each worker has an extended lease", func() bool { return countMarks("extended_lease_nanoseconds") == workerCount })
 }
