@@ -152,6 +152,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [fleet-comparison](fleet-comparison.md): patches and the new planner against v0.1.0, on 1,000 processes.
 - [fleet-placement](fleet-placement.md): `bench` gives a large fleet's workers cores of their own, because the kernel queued them in front of the gateways.
 - [fleet-tail](fleet-tail.md): repairs start at a random phase of the cycle, because their bursts caused the query tail.
+- [where-the-time-goes](where-the-time-goes.md): each phase of the main job beside its limit, on 1,000 processes.
 - [open-loop-runs](open-loop-runs.md): every run of the audit on saturated cores.
 - [chaos](chaos.md): 20 seeds of chaos on real processes must pass on one commit.
 - [separate-machines](separate-machines.md): power loss, packet loss and wrong clocks.
