@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -59,4 +60,20 @@ func TestUsageCountsEachServedByteOnceAcrossFailoversAndRestarts(t *testing.T) {
 	assert.Less(t, total.UptimeSeconds, 2*time.Since(startedAt).Seconds())
 	assert.Regexp(t, `usage since .*\nOPERATOR +WORKER +STORED +UPTIME +SERVED\n.* worker-1 +\d+ B-hours +\d+s `, w.runCommand("usage"))
 	assert.Regexp(t, `usage +\d+ B-hours stored, \d+s of uptime and .*B served since`, w.runCommand("worker status --data-dir %s", dev.getNode("worker-1").DataDirectory))
+}
+
+func TestShownUsageSurvivesTheLossOfEverySchedulerDisk(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(2, 2, "heartbeat_interval=300ms")
+	requireRevision(t, dev.getNode("gateway-1"), 0)
+	var shown usageEntry
+	waitUntil(t, "the usage has the read", func() bool {
+		shown = w.sumUsage("operator")
+		return shown.ServedBytes > 0 && shown.UptimeSeconds > 0
+	})
+	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+	w.waitForEpoch(1)
+	recovered := w.sumUsage("worker")
+	assert.InDelta(t, shown.ServedBytes, recovered.ServedBytes, 0)
+	assert.GreaterOrEqual(t, recovered.UptimeSeconds, shown.UptimeSeconds)
 }

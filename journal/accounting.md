@@ -34,7 +34,7 @@ The read path gains one locked map update at the end of each transfer: 96 to 169
 ## Storage
 
 Usage cannot be recomputed, so closed hours are catalog records, which the archive and backups have. `Apply` derives these records, so they are not in the Raft log.
-The open hour stays in the placement, because an archive write every few seconds for all workers would exceed the rest of the catalog's traffic.
+The open hour stays in the placement, because an archive write every few seconds for all workers would exceed the rest of the catalog's traffic. From command version 5 on, it is [closed early](bugs/recovery-loses-usage.md).
 
 Hours are merged into days after one to two days, days into months after 31 to 62 days, and months into one sum after a year. Nothing is deleted by age, so a wrong clock costs only resolution.
 Churn creates about 100 names an hour. Above 100,000 accounts, the oldest are merged into their operator's.

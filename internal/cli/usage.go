@@ -24,9 +24,9 @@ Served bytes are those that gateways verified, without test reads, engine answer
 uploads to peers. They appear within about a minute for each 2,000 workers, and
 within 11 minutes in any fleet.
 
-A gateway that crashes loses the bytes that it has not reported, and a recovery from
-the archive alone loses the current hour. Above 100,000 workers, those that have been
-inactive for longest are summed by operator.`,
+A gateway that crashes loses the bytes that it has not reported. The archive gets the
+figures every 5 minutes, and before this command shows them, unless it is unavailable.
+Above 100,000 workers, those that have been inactive for longest are summed by operator.`,
 		Example: "  chunksched usage --since 30d --by operator",
 		Args:    requireArguments(),
 	}

@@ -8,5 +8,4 @@
 | A base from the last moment before a recovery is refused. | The archive has the decision and not the publication, which is repeated with a later stamp. | The lost number is unknown, so accepting the base could overwrite unseen data. The archive must get the number before gateways do. | `TestRecoveryKeepsTheBaseOfAnUnarchivedPublication` |
 | `snapshot=N` expires at a recovery. | `Apply` starts the history again. | Because of the previous row, the recovered catalog cannot rebuild every earlier snapshot. | `TestRecoveryKeepsTheSnapshotsOfTheRetention` |
 | Recoveries more frequent than the retention stop all deletions. | `Apply` starts every retention again. | The archive does not say when a version was replaced. | `TestRepeatedRecoveriesPostponeNoExpiry` |
-| A recovery loses up to an hour of `usage`. | `Apply` moves only whole hours to the catalog. | No command closes an hour early, and a leader's own record of it would be counted twice. | `TestRecoveryKeepsTheUsageOfTheOpenHour` |
 | In an outage of the archive, a reboot of most workers or their replacement ends all leases. | A vote ends with the boot, and a leader needs half of the archived roster. | [Old disks make both unsafe](archive-outage-ends-leases.md#what-remains-and-why). | `TestLeasesOutlastTheLossOfMostVotesInAnArchiveOutage` |

@@ -90,7 +90,8 @@ type limits struct {
 	ownerReceipts, ownerTextBytes int
 }
 
-var defaultLimits = limits{
+// baseLimits are those of BaseCommandVersion.
+var baseLimits = limits{
 	deletedRanges:       1 << 14,
 	endedChanges:        500_000, // 34 days at 600 changes an hour.
 	unchangedChanges:    1 << 18,
@@ -106,7 +107,7 @@ var defaultLimits = limits{
 
 // New returns the catalog of a cluster that is not yet initialized.
 func New() *Catalog {
-	return &Catalog{commandVersion: BaseCommandVersion, settings: settings.Default(), queueLengths: queueLengths{}, history: newChangeHistory(), calls: newCallReceipts(), ledger: usage.NewLedger(), limits: defaultLimits, observer: NopObserver{}}
+	return &Catalog{commandVersion: BaseCommandVersion, settings: settings.Default(), queueLengths: queueLengths{}, history: newChangeHistory(), calls: newCallReceipts(), ledger: usage.NewLedger(), limits: baseLimits, observer: NopObserver{}}
 }
 
 // ClusterID is empty until the cluster is initialized.

@@ -31,5 +31,9 @@ func (c *Catalog) raiseCommandVersion(version uint32) error {
 		return err
 	}
 	c.commandVersion = max(c.commandVersion, version)
+	// A test's own limits stay.
+	if c.commandVersion >= 5 && c.limits == baseLimits {
+		c.limits.unchangedChanges, c.limits.deletedRanges = c.limits.endedChanges, 1<<20
+	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -40,5 +41,19 @@ func TestDigestCoversStampsAndFlags(t *testing.T) {
 		reloaded, err := decodeCatalog(encodeCatalog(other), f.limits)
 		require.NoError(t, err)
 		assert.NotEqual(t, f.Digest(), reloaded.Digest(), name)
+	}
+}
+
+func TestAppendBetweenMergedDeletionsIsAccepted(t *testing.T) {
+	testenv.ExpectFailure(t, "the append to unwritten keys is refused")
+	f := newFixture(t)
+	f.DivideLimits(1 << 16)
+	rangeCount := int64(f.limits.deletedRanges) + 1
+	for index := range rangeCount {
+		f.mustSubmit(newDeletion(10*index, 10*index+1))
+	}
+	for index := range rangeCount {
+		_, err := f.ResolveChange(newAddition(newChunk("A", 10*index+5, 10*index+6)), "pipeline", f.number)
+		require.NoError(t, err, "the append to unwritten keys is refused")
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -206,7 +205,6 @@ func TestDetectedFormatsOfNewChunksMustAgree(t *testing.T) {
 }
 
 func TestKeyOfAnUnchangedRequestLastsAsLongAsTheHistory(t *testing.T) {
-	testenv.ExpectFailure(t, "the rerun has deleted the later chunk")
 	f := newFixture(t)
 	f.DivideLimits(1000)
 	deletion := newDeletion(0, 10)
@@ -221,7 +219,6 @@ func TestKeyOfAnUnchangedRequestLastsAsLongAsTheHistory(t *testing.T) {
 }
 
 func TestManyDeletionsRefuseNoAppendToUnwrittenKeys(t *testing.T) {
-	testenv.ExpectFailure(t, "the append to unwritten keys is refused")
 	const rangeCount = 17_000
 	f := newFixture(t)
 	deletion := newAddition()

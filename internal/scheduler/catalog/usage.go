@@ -5,7 +5,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// Ledger returns the usage of the closed hours, which only Apply may modify.
+// Ledger returns the closed usage, which only Apply may modify.
 func (c *Catalog) Ledger() usage.Ledger { return c.ledger }
 
 // NewUsageEffect adds the periods of accounts to the ledger.

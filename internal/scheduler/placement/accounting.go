@@ -11,8 +11,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file counts each worker's usage within the current hour, from the committed time and its
-// committed condition, and then moves it to the catalog's ledger (journal/accounting.md).
+// This file counts each worker's usage within the current hour, from the committed time and its committed
+// condition. The end of the hour, or a pb.CloseUsage, moves it to the catalog's ledger (journal/accounting.md).
 
 const (
 	// maxClosingsPerBarrier spreads the end of an hour over several commits.
@@ -27,6 +27,8 @@ type openUsage struct {
 	uptimeSeconds, storedByteSeconds, servedBytes int64
 	hour, updatedAt                               int64
 }
+
+func (u openUsage) isEmpty() bool { return u.uptimeSeconds <= 0 && u.servedBytes <= 0 }
 
 func (u openUsage) toRecord() *pb.OpenUsage {
 	return &pb.OpenUsage{
@@ -73,14 +75,46 @@ func (s *State) closeUsage(workers ...Worker) {
 	hour := getHourStart(s.transaction.unixMilliseconds)
 	for _, worker := range workers {
 		open := s.getOpenUsage(worker)
-		if open.uptimeSeconds > 0 || open.servedBytes > 0 {
+		if !open.isEmpty() {
 			accounts = append(accounts, s.buildOpenAccount(worker, hour))
 		}
 		worker.openUsage = openUsage{hour: hour, updatedAt: open.updatedAt}
+		if s.CommandVersion() >= 5 {
+			// The account has only the whole byte-hours.
+			worker.openUsage.storedByteSeconds = open.storedByteSeconds % secondsPerHour
+		}
 	}
 	if len(accounts) > 0 {
 		s.applyEffect(catalog.NewUsageEffect(accounts))
 	}
+}
+
+// BuildUsageCommands returns the commands that move the open usage of the selected workers to
+// the catalog. There are none below command version 5.
+func (s *State) BuildUsageCommands(isSelected func(Worker) bool) (commands []*pb.Command) {
+	if s.CommandVersion() < 5 {
+		return nil
+	}
+	var ids []uint32
+	for worker := range s.Workers() {
+		if !s.getOpenUsage(worker).isEmpty() && isSelected(worker) {
+			ids = append(ids, worker.ID())
+		}
+	}
+	for batch := range slices.Chunk(ids, maxClosingsPerBarrier) {
+		commands = append(commands, &pb.Command{Command: &pb.Command_CloseUsage{CloseUsage: &pb.CloseUsage{Workers: batch}}})
+	}
+	return commands
+}
+
+func (s *State) applyCloseUsage(command *pb.CloseUsage) {
+	var workers []Worker
+	for _, id := range command.GetWorkers() {
+		if worker := s.Worker(id); !worker.IsZero() {
+			workers = append(workers, worker)
+		}
+	}
+	s.closeUsage(workers...)
 }
 
 // closeUsageHour follows each barrier.

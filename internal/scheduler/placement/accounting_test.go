@@ -172,3 +172,20 @@ func BenchmarkUsage(b *testing.B) {
 		b.ReportMetric(float64(byteCount)/workerCount, "B/account")
 	})
 }
+
+func TestFrequentClosingsLoseNoUsage(t *testing.T) {
+	f := placementtest.New(t, nil)
+	clock := newUsageClock(f)
+	f.SetFloor(1)
+	f.AddVisible(0, 10, 10, f.Connect(f.Register("w", "alice", 1e6)))
+	for range 120 {
+		clock.advanceTime(time.Minute)
+		for _, command := range f.BuildUsageCommands(func(placement.Worker) bool { return true }) {
+			command.UnixMilliseconds = clock.now.UnixMilli()
+			f.MustRun(command)
+		}
+	}
+	assert.Equal(t, []string{"alice/w 20 7200 0"}, clock.describeUsage(0))
+	f.State = placement.NewFromCatalog(copyCatalog(t, f.State))
+	assert.Equal(t, []string{"alice/w 20 7200 0"}, clock.describeUsage(0))
+}

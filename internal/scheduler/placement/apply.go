@@ -87,6 +87,9 @@ func (s *State) dispatchCommand(command *pb.Command) error {
 		return nil
 	case *pb.Command_ServedBytes:
 		return s.applyServedBytes(command.ServedBytes)
+	case *pb.Command_CloseUsage:
+		s.applyCloseUsage(command.CloseUsage)
+		return nil
 	case *pb.Command_MarkDead:
 		return s.applyMarkDead(command.MarkDead)
 	case nil:

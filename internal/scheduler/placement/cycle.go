@@ -124,7 +124,7 @@ func (s *State) applyVersionOperation(operation *pb.Operation, version Version, 
 		return s.tryEffect(catalog.NewSplitEffect(version.ID()))
 	case kind == OpDiscardParts:
 		return s.tryEffect(catalog.NewDiscardPartsEffect(version.ID()))
-	case kind == OpJoinParts && version.hasConfirmedFloor():
+	case kind == OpJoinParts && (version.hasConfirmedFloor() || version.IsLive() && s.CanJoinBelowFloor(version, expiredNumber)):
 		return s.joinParts(version)
 	case kind == OpSetExtraReplicas && version.IsLive() && amount >= 0 && amount <= math.MaxUint16:
 		s.touchVersion(version)

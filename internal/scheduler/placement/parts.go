@@ -120,6 +120,30 @@ func (s *State) discardParts(change Change, matches func(Version) bool) {
 	}
 }
 
+// CanJoinBelowFloor reports whether fewer operators than the floor have a worker that is not dead, and each
+// has a confirmed whole copy on an eligible one. No part can then have more operators either. After
+// a recovery, the parts' holders may only be absent, so that needs the end of its retention.
+func (s *State) CanJoinBelowFloor(version Version, expiredNumber uint64) bool {
+	if s.CommandVersion() < 5 || s.IsFormerHistoryRetained(expiredNumber) {
+		return false
+	}
+	var operators []string
+	for replica := range version.Replicas() {
+		if worker := replica.Worker(); replica.State() == Confirmed && worker.IsEligible() && !slices.Contains(operators, worker.Operator()) {
+			operators = append(operators, worker.Operator())
+		}
+	}
+	if len(operators) == 0 || len(operators) >= version.Floor() {
+		return false
+	}
+	for worker := range s.Workers() {
+		if worker.liveness != Dead && !slices.Contains(operators, worker.Operator()) {
+			return false
+		}
+	}
+	return true
+}
+
 func (s *State) joinParts(version Version) bool {
 	if !s.tryEffect(catalog.NewJoinEffect(version.ID())) {
 		return false

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"time"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
@@ -9,17 +11,18 @@ import (
 )
 
 // Collector orders the deletion of retired copies and the expiry of replaced
-// versions once their retention has ended. It is independent of the placement
-// policy, and is called like a Planner.
+// versions once their retention has ended, and the joins that cannot reach their floor. It is independent
+// of the placement policy, and is called like a Planner.
 type Collector struct {
 	state *placement.State
 	// retired and replaced are keyed by the commit from which the retention counts.
 	retired  keyqueue.Queue[uint64, retiredCopy]
 	replaced keyqueue.Queue[uint64, placement.Version]
 	// retries and expiryRetries hold what was due, until it is seen to be done.
-	retries       keyqueue.Timers[retiredCopy]
-	expiryRetries []placement.Version
-	expired       expiredCopies
+	retries        keyqueue.Timers[retiredCopy]
+	expiryRetries  []placement.Version
+	expired        expiredCopies
+	nextJoinScanAt time.Duration
 }
 
 type retiredCopy struct {
@@ -77,6 +80,7 @@ func (c *Collector) Plan(step *Step) {
 		return
 	}
 	c.expireVersions(step)
+	c.joinBelowFloor(step)
 	if c.state.Settings().AreDeletionsPaused() {
 		return
 	}
@@ -90,6 +94,19 @@ func (c *Collector) Plan(step *Step) {
 		c.dropCopy(step, entry)
 		if step.IsFull() {
 			return
+		}
+	}
+}
+
+// joinBelowFloor scans the joins, because the loss of an operator need not touch any of their replicas.
+func (c *Collector) joinBelowFloor(step *Step) {
+	if step.Now < c.nextJoinScanAt {
+		return
+	}
+	c.nextJoinScanAt = step.Now + c.state.Settings().SilenceTimeout()
+	for version := range c.state.SplitVersions() {
+		if !step.IsFull() && c.state.CanJoinBelowFloor(version, step.ExpiredNumber) {
+			step.Add(&pb.Operation{Kind: placement.OpJoinParts, Version: version.ID()})
 		}
 	}
 }

@@ -57,6 +57,9 @@ type leader struct {
 	isCycleInFlight bool
 	// proposedCommandVersion is zero unless this term has proposed a raise.
 	proposedCommandVersion uint32
+	// usageCommands are the unproposed closings of the usageClosingPeriod that starts at usagePeriod.
+	usageCommands []*pb.Command
+	usagePeriod   time.Duration
 }
 
 type batchSource struct {
@@ -79,7 +82,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 		core: core, state: current, settings: current.Settings(), term: term, startedAt: now,
 		planner: core.config.NewPlanner(current, now), collector: planner.NewCollector(current),
 		objects:           objectTable{tasks: map[placement.Version]*objectTask{}},
-		intervalStartedAt: now, intervalNumber: current.Number(),
+		intervalStartedAt: now, intervalNumber: current.Number(), usagePeriod: current.Elapsed(),
 		lastTickAt: now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
 	}
 	// The first barrier asks for reports, which the first cycle should see.
@@ -159,6 +162,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.commitTimers(barrier, now)
 		l.updateRoster(now)
 		l.revokeInvitedNames()
+		l.closeDueUsage()
 		l.recordIssuedNumbers()
 		l.prepareNextProof(barrier, now)
 	}

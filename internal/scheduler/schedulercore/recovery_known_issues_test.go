@@ -117,15 +117,3 @@ func TestRepeatedRecoveriesPostponeNoExpiry(t *testing.T) {
 	}
 	require.True(t, h.getVersion().IsZero() || h.getVersion().Phase() == catalog.Expired, "the replaced version is still retained after three retentions")
 }
-
-func TestRecoveryKeepsTheUsageOfTheOpenHour(t *testing.T) {
-	testenv.ExpectFailure(t, "usage is lost")
-	h := newHarness(t, 1)
-	h.runFor(10 * time.Minute)
-	encodeUsage := func() string {
-		return h.machine.State().GetWorkerUsage("worker-0", "worker-0", &pb.GetUsageRequest{}, h.readWallClock().UnixMilli()).String()
-	}
-	require.Contains(t, encodeUsage(), "uptime_seconds")
-	h.recoverFromArchive()
-	require.Contains(t, encodeUsage(), "uptime_seconds", "ten minutes of usage is lost")
-}

@@ -72,7 +72,8 @@ const (
 	OperationKind_OPERATION_KIND_SPLIT_VERSION OperationKind = 34
 	// version: an undecided version loses its parts, and cannot be split again.
 	OperationKind_OPERATION_KIND_DISCARD_PARTS OperationKind = 35
-	// version: lists the floor of whole copies of a visible version, and retires its parts.
+	// version: lists the floor of whole copies of a visible version, and retires its parts. From
+	// command version 5 on, a copy at each remaining operator suffices.
 	OperationKind_OPERATION_KIND_JOIN_PARTS OperationKind = 36
 	// No gateway that cannot read parts has been in contact within the retention.
 	OperationKind_OPERATION_KIND_ENABLE_PARTS OperationKind = 37
@@ -226,6 +227,7 @@ type Command struct {
 	//	*Command_Effects
 	//	*Command_StageEffect
 	//	*Command_ServedBytes
+	//	*Command_CloseUsage
 	Command isCommand_Command `protobuf_oneof:"command"`
 	// Set in the entry from which a command version applies. An older scheduler stops here.
 	CommandVersion uint32 `protobuf:"varint,14,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
@@ -337,6 +339,15 @@ func (x *Command) GetServedBytes() *ServedBytes {
 	return nil
 }
 
+func (x *Command) GetCloseUsage() *CloseUsage {
+	if x != nil {
+		if x, ok := x.Command.(*Command_CloseUsage); ok {
+			return x.CloseUsage
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCommandVersion() uint32 {
 	if x != nil {
 		return x.CommandVersion
@@ -390,6 +401,11 @@ type Command_ServedBytes struct {
 	ServedBytes *ServedBytes `protobuf:"bytes,200,opt,name=served_bytes,json=servedBytes,proto3,oneof"`
 }
 
+type Command_CloseUsage struct {
+	// From command version 5 on.
+	CloseUsage *CloseUsage `protobuf:"bytes,500,opt,name=close_usage,json=closeUsage,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Command() {}
 
 func (*Command_Cycle) isCommand_Command() {}
@@ -403,6 +419,8 @@ func (*Command_Effects) isCommand_Command() {}
 func (*Command_StageEffect) isCommand_Command() {}
 
 func (*Command_ServedBytes) isCommand_Command() {}
+
+func (*Command_CloseUsage) isCommand_Command() {}
 
 // Barrier proves that a leader is in office.
 type Barrier struct {
@@ -556,6 +574,51 @@ func (x *Barrier) GetRelays() *RelayList {
 	return nil
 }
 
+// CloseUsage moves the open usage of workers to the catalog, before the end of its hour.
+type CloseUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workers       []uint32               `protobuf:"varint,1,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseUsage) Reset() {
+	*x = CloseUsage{}
+	mi := &file_chunksched_v1_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseUsage) ProtoMessage() {}
+
+func (x *CloseUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseUsage.ProtoReflect.Descriptor instead.
+func (*CloseUsage) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CloseUsage) GetWorkers() []uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
 // CatalogEffects applies or refuses each effect separately, in order.
 type CatalogEffects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -566,7 +629,7 @@ type CatalogEffects struct {
 
 func (x *CatalogEffects) Reset() {
 	*x = CatalogEffects{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[2]
+	mi := &file_chunksched_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +641,7 @@ func (x *CatalogEffects) String() string {
 func (*CatalogEffects) ProtoMessage() {}
 
 func (x *CatalogEffects) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[2]
+	mi := &file_chunksched_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +654,7 @@ func (x *CatalogEffects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogEffects.ProtoReflect.Descriptor instead.
 func (*CatalogEffects) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CatalogEffects) GetEffects() []*CatalogEffect {
@@ -615,7 +678,7 @@ type EffectFragment struct {
 
 func (x *EffectFragment) Reset() {
 	*x = EffectFragment{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[3]
+	mi := &file_chunksched_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +690,7 @@ func (x *EffectFragment) String() string {
 func (*EffectFragment) ProtoMessage() {}
 
 func (x *EffectFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[3]
+	mi := &file_chunksched_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +703,7 @@ func (x *EffectFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectFragment.ProtoReflect.Descriptor instead.
 func (*EffectFragment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EffectFragment) GetStagingId() uint64 {
@@ -683,7 +746,7 @@ type MarkDead struct {
 
 func (x *MarkDead) Reset() {
 	*x = MarkDead{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[4]
+	mi := &file_chunksched_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +758,7 @@ func (x *MarkDead) String() string {
 func (*MarkDead) ProtoMessage() {}
 
 func (x *MarkDead) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[4]
+	mi := &file_chunksched_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +771,7 @@ func (x *MarkDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDead.ProtoReflect.Descriptor instead.
 func (*MarkDead) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MarkDead) GetNames() []string {
@@ -741,7 +804,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[5]
+	mi := &file_chunksched_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +816,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[5]
+	mi := &file_chunksched_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +829,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Cycle) GetTerm() uint64 {
@@ -826,7 +889,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +901,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +914,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Operation) GetKind() OperationKind {
@@ -992,7 +1055,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1067,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1080,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Registration) GetName() string {
@@ -1061,7 +1124,7 @@ type CommitCommandResponse struct {
 
 func (x *CommitCommandResponse) Reset() {
 	*x = CommitCommandResponse{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1136,7 @@ func (x *CommitCommandResponse) String() string {
 func (*CommitCommandResponse) ProtoMessage() {}
 
 func (x *CommitCommandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1149,7 @@ func (x *CommitCommandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCommandResponse.ProtoReflect.Descriptor instead.
 func (*CommitCommandResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitCommandResponse) GetSubmissions() []*CommittedSubmission {
@@ -1121,7 +1184,7 @@ type CommittedSubmission struct {
 
 func (x *CommittedSubmission) Reset() {
 	*x = CommittedSubmission{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1196,7 @@ func (x *CommittedSubmission) String() string {
 func (*CommittedSubmission) ProtoMessage() {}
 
 func (x *CommittedSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1209,7 @@ func (x *CommittedSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedSubmission.ProtoReflect.Descriptor instead.
 func (*CommittedSubmission) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommittedSubmission) GetChange() *Change {
@@ -1167,7 +1230,7 @@ var File_chunksched_v1_log_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\x1a\x1echunksched/v1/volunteers.proto\"\xcf\x04\n" +
+	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\x1a\x1echunksched/v1/volunteers.proto\"\x8e\x05\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -1177,7 +1240,9 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\tmark_dead\x18\v \x01(\v2\x17.chunksched.v1.MarkDeadH\x00R\bmarkDead\x129\n" +
 	"\aeffects\x18\x16 \x01(\v2\x1d.chunksched.v1.CatalogEffectsH\x00R\aeffects\x12B\n" +
 	"\fstage_effect\x18\x17 \x01(\v2\x1d.chunksched.v1.EffectFragmentH\x00R\vstageEffect\x12@\n" +
-	"\fserved_bytes\x18\xc8\x01 \x01(\v2\x1a.chunksched.v1.ServedBytesH\x00R\vservedBytes\x12'\n" +
+	"\fserved_bytes\x18\xc8\x01 \x01(\v2\x1a.chunksched.v1.ServedBytesH\x00R\vservedBytes\x12=\n" +
+	"\vclose_usage\x18\xf4\x03 \x01(\v2\x19.chunksched.v1.CloseUsageH\x00R\n" +
+	"closeUsage\x12'\n" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x12+\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12+\n" +
 	"\x11archived_sequence\x18\x18 \x01(\x04R\x10archivedSequenceB\t\n" +
@@ -1195,7 +1260,10 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0erequests_votes\x18* \x01(\bR\rrequestsVotes\x12=\n" +
 	"\x1aextended_lease_nanoseconds\x18\x92\x04 \x01(\x03R\x18extendedLeaseNanoseconds\x12)\n" +
 	"\x10transfer_numbers\x182 \x03(\x04R\x0ftransferNumbers\x121\n" +
-	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b(\x10)J\x04\b\x14\x10\x18\"H\n" +
+	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b(\x10)J\x04\b\x14\x10\x18\"&\n" +
+	"\n" +
+	"CloseUsage\x12\x18\n" +
+	"\aworkers\x18\x01 \x03(\rR\aworkers\"H\n" +
 	"\x0eCatalogEffects\x126\n" +
 	"\aeffects\x18\x01 \x03(\v2\x1c.chunksched.v1.CatalogEffectR\aeffects\"m\n" +
 	"\x0eEffectFragment\x12\x1d\n" +
@@ -1303,71 +1371,73 @@ func file_chunksched_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_chunksched_v1_log_proto_goTypes = []any{
 	(OperationKind)(0),            // 0: chunksched.v1.OperationKind
 	(*Command)(nil),               // 1: chunksched.v1.Command
 	(*Barrier)(nil),               // 2: chunksched.v1.Barrier
-	(*CatalogEffects)(nil),        // 3: chunksched.v1.CatalogEffects
-	(*EffectFragment)(nil),        // 4: chunksched.v1.EffectFragment
-	(*MarkDead)(nil),              // 5: chunksched.v1.MarkDead
-	(*Cycle)(nil),                 // 6: chunksched.v1.Cycle
-	(*Operation)(nil),             // 7: chunksched.v1.Operation
-	(*Registration)(nil),          // 8: chunksched.v1.Registration
-	(*CommitCommandResponse)(nil), // 9: chunksched.v1.CommitCommandResponse
-	(*CommittedSubmission)(nil),   // 10: chunksched.v1.CommittedSubmission
-	(*Initialize)(nil),            // 11: chunksched.v1.Initialize
-	(*ServedBytes)(nil),           // 12: chunksched.v1.ServedBytes
-	(*BatchID)(nil),               // 13: chunksched.v1.BatchID
-	(*NameList)(nil),              // 14: chunksched.v1.NameList
-	(*LeaderTimers)(nil),          // 15: chunksched.v1.LeaderTimers
-	(*RelayList)(nil),             // 16: chunksched.v1.RelayList
-	(*CatalogEffect)(nil),         // 17: chunksched.v1.CatalogEffect
-	(*Call)(nil),                  // 18: chunksched.v1.Call
-	(Reason)(0),                   // 19: chunksched.v1.Reason
-	(Liveness)(0),                 // 20: chunksched.v1.Liveness
-	(ChunkFormat)(0),              // 21: chunksched.v1.ChunkFormat
-	(ObjectState)(0),              // 22: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),          // 23: chunksched.v1.AcceptSchema
-	(*WorkerRoute)(nil),           // 24: chunksched.v1.WorkerRoute
-	(*WorkerSpec)(nil),            // 25: chunksched.v1.WorkerSpec
-	(*Change)(nil),                // 26: chunksched.v1.Change
-	(*CallOutcome)(nil),           // 27: chunksched.v1.CallOutcome
+	(*CloseUsage)(nil),            // 3: chunksched.v1.CloseUsage
+	(*CatalogEffects)(nil),        // 4: chunksched.v1.CatalogEffects
+	(*EffectFragment)(nil),        // 5: chunksched.v1.EffectFragment
+	(*MarkDead)(nil),              // 6: chunksched.v1.MarkDead
+	(*Cycle)(nil),                 // 7: chunksched.v1.Cycle
+	(*Operation)(nil),             // 8: chunksched.v1.Operation
+	(*Registration)(nil),          // 9: chunksched.v1.Registration
+	(*CommitCommandResponse)(nil), // 10: chunksched.v1.CommitCommandResponse
+	(*CommittedSubmission)(nil),   // 11: chunksched.v1.CommittedSubmission
+	(*Initialize)(nil),            // 12: chunksched.v1.Initialize
+	(*ServedBytes)(nil),           // 13: chunksched.v1.ServedBytes
+	(*BatchID)(nil),               // 14: chunksched.v1.BatchID
+	(*NameList)(nil),              // 15: chunksched.v1.NameList
+	(*LeaderTimers)(nil),          // 16: chunksched.v1.LeaderTimers
+	(*RelayList)(nil),             // 17: chunksched.v1.RelayList
+	(*CatalogEffect)(nil),         // 18: chunksched.v1.CatalogEffect
+	(*Call)(nil),                  // 19: chunksched.v1.Call
+	(Reason)(0),                   // 20: chunksched.v1.Reason
+	(Liveness)(0),                 // 21: chunksched.v1.Liveness
+	(ChunkFormat)(0),              // 22: chunksched.v1.ChunkFormat
+	(ObjectState)(0),              // 23: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),          // 24: chunksched.v1.AcceptSchema
+	(*WorkerRoute)(nil),           // 25: chunksched.v1.WorkerRoute
+	(*WorkerSpec)(nil),            // 26: chunksched.v1.WorkerSpec
+	(*Change)(nil),                // 27: chunksched.v1.Change
+	(*CallOutcome)(nil),           // 28: chunksched.v1.CallOutcome
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
-	11, // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
-	6,  // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
+	12, // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
+	7,  // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
 	2,  // 2: chunksched.v1.Command.barrier:type_name -> chunksched.v1.Barrier
-	5,  // 3: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
-	3,  // 4: chunksched.v1.Command.effects:type_name -> chunksched.v1.CatalogEffects
-	4,  // 5: chunksched.v1.Command.stage_effect:type_name -> chunksched.v1.EffectFragment
-	12, // 6: chunksched.v1.Command.served_bytes:type_name -> chunksched.v1.ServedBytes
-	13, // 7: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
-	14, // 8: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	15, // 9: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
-	16, // 10: chunksched.v1.Barrier.relays:type_name -> chunksched.v1.RelayList
-	17, // 11: chunksched.v1.CatalogEffects.effects:type_name -> chunksched.v1.CatalogEffect
-	18, // 12: chunksched.v1.MarkDead.call:type_name -> chunksched.v1.Call
-	7,  // 13: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 14: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	19, // 15: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	20, // 16: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	8,  // 17: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	21, // 18: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	22, // 19: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	23, // 20: chunksched.v1.Operation.schema:type_name -> chunksched.v1.AcceptSchema
-	24, // 21: chunksched.v1.Operation.route:type_name -> chunksched.v1.WorkerRoute
-	25, // 22: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	10, // 23: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	26, // 24: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	27, // 25: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 26: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	9,  // 27: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	27, // [27:28] is the sub-list for method output_type
-	26, // [26:27] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 3: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
+	4,  // 4: chunksched.v1.Command.effects:type_name -> chunksched.v1.CatalogEffects
+	5,  // 5: chunksched.v1.Command.stage_effect:type_name -> chunksched.v1.EffectFragment
+	13, // 6: chunksched.v1.Command.served_bytes:type_name -> chunksched.v1.ServedBytes
+	3,  // 7: chunksched.v1.Command.close_usage:type_name -> chunksched.v1.CloseUsage
+	14, // 8: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
+	15, // 9: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
+	16, // 10: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
+	17, // 11: chunksched.v1.Barrier.relays:type_name -> chunksched.v1.RelayList
+	18, // 12: chunksched.v1.CatalogEffects.effects:type_name -> chunksched.v1.CatalogEffect
+	19, // 13: chunksched.v1.MarkDead.call:type_name -> chunksched.v1.Call
+	8,  // 14: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 15: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	20, // 16: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	21, // 17: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	9,  // 18: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	22, // 19: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	23, // 20: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	24, // 21: chunksched.v1.Operation.schema:type_name -> chunksched.v1.AcceptSchema
+	25, // 22: chunksched.v1.Operation.route:type_name -> chunksched.v1.WorkerRoute
+	26, // 23: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	11, // 24: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	27, // 25: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	28, // 26: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 27: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	10, // 28: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	28, // [28:29] is the sub-list for method output_type
+	27, // [27:28] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }
@@ -1387,6 +1457,7 @@ func file_chunksched_v1_log_proto_init() {
 		(*Command_Effects)(nil),
 		(*Command_StageEffect)(nil),
 		(*Command_ServedBytes)(nil),
+		(*Command_CloseUsage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1394,7 +1465,7 @@ func file_chunksched_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_log_proto_rawDesc), len(file_chunksched_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
