@@ -8,4 +8,6 @@
 
 **Fix.** From command version 5 on, it also joins once every operator with a worker that is not dead has a confirmed whole copy. The parts cannot have more operators then. The rule waits for the retention after a recovery, in which holders may only be absent. The collector scans the joins once in each silence timeout, because an operator's end need not touch a join's replicas.
 
-**Tests.** `TestJoinEndsWithFewerOperatorsThanItsFloor`, `TestJoinBelowItsFloorWaitsForASuspectOperator`.
+**Cost.** If that operator returns, it downloads a whole copy, although it has kept its parts.
+
+**Tests.** The simulator required the floor at each join, and now the floor or every remaining operator. `TestJoinEndsWithFewerOperatorsThanItsFloor`, `TestJoinBelowItsFloorWaitsForASuspectOperator`.

@@ -38,7 +38,8 @@ func (c *checker) checkFloors(chunk *snapshot.Chunk) {
 	}
 }
 
-// checkJoin requires the floor, unless a recovery repeats the join. A recovery promises no floor: the inventories must
+// checkJoin requires the floor, or every remaining operator if those are fewer, unless a recovery repeats the join.
+// A recovery promises no floor: the inventories must
 // have whole copies at more operators than the rarest part, and live workers must have them at no fewer.
 func (c *checker) checkJoin(previous *snapshot.Snapshot, joined *snapshot.Chunk) {
 	floor := c.newestState.Dataset(joined.Dataset()).Replicas()
@@ -51,8 +52,21 @@ func (c *checker) checkJoin(previous *snapshot.Snapshot, joined *snapshot.Chunk)
 		if count := c.countRecordedOperators(joined.Version); count < inventoryFloor {
 			c.addViolation("P3", "a recovery joined version %d with whole copies at %d operators, expected at least %d", joined.Version, count, inventoryFloor)
 		}
+	} else {
+		floor = min(floor, c.countRemainingOperators())
 	}
 	c.checkFloor(joined, floor)
+}
+
+// countRemainingOperators counts those with a worker that is not dead, and is at least 1.
+func (c *checker) countRemainingOperators() int {
+	operators := map[string]bool{}
+	for worker := range c.newestState.Workers() {
+		if worker.Liveness() != placement.Dead {
+			operators[worker.Operator()] = true
+		}
+	}
+	return max(len(operators), 1)
 }
 
 // countRecordedOperators includes silent workers. It reads the state, because a snapshot lists no replica during a recovery.

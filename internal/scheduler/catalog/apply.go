@@ -205,7 +205,9 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 	case *pb.CatalogEffect_EndRecovery:
 		c.recoveredSequence = 0
 	case *pb.CatalogEffect_RaiseCommandVersion:
-		return c.raiseCommandVersion(effect.RaiseCommandVersion)
+		return c.applyRaise(effect.RaiseCommandVersion)
+	case *pb.CatalogEffect_RecordCommitAges:
+		c.commitAges = effect.RecordCommitAges
 	default:
 		return Errorf(Invalid, "unknown effect type %T", effect)
 	}

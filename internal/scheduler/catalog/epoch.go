@@ -10,7 +10,6 @@ import (
 )
 
 // EpochStart is the first number of the current epoch, or zero before the first recovery.
-// No retention ends before this number is older than the retention.
 func (c *Catalog) EpochStart() uint64 { return c.epochStart }
 
 // RecoveredSequence is the last sequence before the earliest unfinished recovery, or zero if there is none. A node with
@@ -40,6 +39,7 @@ func (c *Catalog) IsOfOtherBranch(backup *Catalog) bool {
 
 // ExtendLostHistory adds the numbers before this epoch to the last loss. IsEpochFromBackup stays false.
 func (c *Catalog) ExtendLostHistory() {
+	c.EndHistory()
 	last := len(c.lostHistories) - 1
 	c.lostHistories = append(slices.Clip(c.lostHistories[:last]), &pb.LostHistory{LastKnownNumber: c.lostHistories[last].GetLastKnownNumber(), NextNumber: c.epochStart - 1})
 }
@@ -77,12 +77,17 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 		c.recoveredSequence = math.MaxUint64
 		c.lostHistories = append(slices.Clip(c.lostHistories), &pb.LostHistory{LastKnownNumber: effect.GetLastKnownNumber(), NextNumber: first})
 	}
+	if hasLostHistory || effect.GetEndsHistory() {
+		c.raiseHistoryStart(first)
+	}
 	if c.heldSince != 0 {
 		c.heldSince = first
 	}
 	for _, change := range c.pendingChanges.Values() {
 		switch {
 		case change.IsDecisionInForce():
+			// Gateways may have had it from an unknown number on.
+			c.raiseHistoryStart(first)
 			c.publishChange(change)
 		case hasLostHistory:
 			// It may have been cancelled after the backup, so neither it nor its job's retry may publish it.

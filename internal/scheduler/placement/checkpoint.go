@@ -42,7 +42,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 	checkpoint := &Checkpoint{
 		state: s, catalog: s.catalog.BeginCheckpoint(), sequence: s.catalog.Sequence(),
 		header: &pb.CheckpointHeader{
-			Number: s.number, Term: s.term, Watermark: s.watermark, LastWorker: s.lastWorker, HistoryStart: s.historyStart, Restoring: s.restoring,
+			Number: s.number, Term: s.term, Watermark: s.watermark, LastWorker: s.lastWorker, HistoryStart: s.historyStart, Restoring: s.restoring, RecoveryEnd: s.recoveryEnd,
 			Gateways: s.gateways, SilentGateways: s.silentGateways, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
 			ExtendedLeaseEndNanoseconds: int64(s.extendedLeaseEnd),
 			UsageHourUnixSeconds:        s.usageHour, ServedBatches: s.servedBatches,

@@ -116,7 +116,7 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 
 func (s *State) applyVersionOperation(operation *pb.Operation, version Version, expiredNumber uint64) bool {
 	switch kind, amount := operation.GetKind(), operation.GetAmount(); {
-	case kind == OpExpireVersion && version.Phase() == catalog.Replaced && version.ReplacedAt() <= expiredNumber && !s.IsFormerHistoryRetained(expiredNumber):
+	case kind == OpExpireVersion && version.Phase() == catalog.Replaced && version.ReplacedAt() <= s.GetExpiryLimit(expiredNumber):
 		return s.tryEffect(catalog.NewExpireEffect(version.ID()))
 	case kind == OpExpireVersion && version.Phase() == catalog.Expired && version.IsPart():
 		// An earlier operation has expired all the parts of its version.

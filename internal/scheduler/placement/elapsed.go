@@ -36,9 +36,13 @@ func (s *State) addElapsedTime(interval time.Duration, since uint64) {
 	if interval <= 0 {
 		return
 	}
-	s.recordCommitTime(min(since, s.number))
+	// Until a recovery ends, gateways have none of its publications.
+	if !s.restoring || s.CommandVersion() < 5 {
+		s.recordCommitTime(min(since, s.number))
+	}
 	s.elapsed += interval
 	s.commitTimes = s.commitTimes[max(s.countExpiredCommitTimes()-1, 0):]
+	s.recordCommitAges(interval)
 	for worker := range s.suspects {
 		if worker.suspectSince <= since {
 			worker.suspectDuration += interval

@@ -116,7 +116,7 @@ func (l *Loader) Finish() (*State, error) {
 
 func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.number, s.term, s.watermark = header.GetNumber(), header.GetTerm(), header.GetWatermark()
-	s.lastWorker, s.historyStart, s.restoring = header.GetLastWorker(), header.GetHistoryStart(), header.GetRestoring()
+	s.lastWorker, s.historyStart, s.restoring, s.recoveryEnd = header.GetLastWorker(), header.GetHistoryStart(), header.GetRestoring(), header.GetRecoveryEnd()
 	s.usageHour, s.servedBatches = header.GetUsageHourUnixSeconds(), header.GetServedBatches()
 	s.gateways, s.silentGateways = header.GetGateways(), header.GetSilentGateways()
 	s.elapsed, s.commitTimes = time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()

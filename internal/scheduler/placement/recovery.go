@@ -30,7 +30,7 @@ func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
 	}
 	s.beginTransaction()
 	s.transaction.number = firstNumber
-	if err := s.applyEffect(catalog.NewEpochEffect(lastKnownNumber)).Err; err != nil {
+	if err := s.applyEffect(s.newEpochEffect(lastKnownNumber)).Err; err != nil {
 		return err
 	}
 	former := *s
@@ -39,6 +39,7 @@ func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
 	s.unarchived, s.elapsed, s.lastWorker = former.unarchived, former.elapsed, former.lastWorker
 	s.number, s.historyStart, s.restoring = former.transaction.number, former.transaction.number, true
 	s.usageHour, s.servedBatches = former.usageHour, former.servedBatches
+	s.loadCommitAges()
 	for worker := range former.Workers() {
 		worker.openUsage = former.getOpenUsage(worker)
 		record := worker.toRecord()
@@ -97,8 +98,8 @@ func DecodeInventory(operation *pb.Operation) []uint64 {
 
 func (s *State) endRestore() {
 	s.repeatLostJoins()
-	// Gateways get no earlier number of this epoch.
-	s.restoring, s.historyStart = false, s.transaction.number
+	s.restoring = false
+	s.resumeHistory()
 	s.transaction.result.ReplacesRouting = true
 	s.applyEffect(catalog.NewEndRecoveryEffect())
 }
@@ -115,5 +116,5 @@ func (s *State) AnnouncedSequence() uint64 {
 // IsFormerHistoryRetained reports whether gateways may still route by a snapshot from before
 // a recovery. Its retention starts only when the recovery ends.
 func (s *State) IsFormerHistoryRetained(expiredNumber uint64) bool {
-	return s.restoring || nodeprotocol.GetEpoch(s.number) > 0 && s.historyStart > expiredNumber
+	return s.restoring || nodeprotocol.GetEpoch(s.number) > 0 && max(s.historyStart, s.recoveryEnd) > expiredNumber
 }

@@ -104,9 +104,8 @@ func (s *State) CanDrop(version Version, replica Replica, expiredNumber uint64) 
 	// completes its inventory only after deletions.
 	isInventorySufficient := replica.Worker().reconciled || version.Dataset().IsZero()
 	isSurplusCopy := replica.State() == Retired && (version.Phase() != catalog.Visible || version.hasListedFloor())
-	return isSurplusCopy && isInventorySufficient && !s.Settings().AreDeletionsPaused() && !s.IsFormerHistoryRetained(expiredNumber) &&
-		replica.Since() <= expiredNumber &&
-		replica.Since() <= s.watermark
+	hasRetentionEnded := !s.IsFormerHistoryRetained(expiredNumber) && replica.Since() <= expiredNumber || s.hasExpiredSinceRecovery(version, expiredNumber)
+	return isSurplusCopy && isInventorySufficient && !s.Settings().AreDeletionsPaused() && hasRetentionEnded && replica.Since() <= s.watermark
 }
 
 // hasListedFloor counts one copy of each part as a replica.

@@ -76,9 +76,6 @@ func (c *Collector) Plan(step *Step) {
 	if hold := c.state.Catalog().RetentionHold(); hold != 0 && hold <= step.ExpiredNumber {
 		step.Add(&pb.Operation{Kind: placement.OpEndRetentionHold})
 	}
-	if c.state.IsFormerHistoryRetained(step.ExpiredNumber) {
-		return
-	}
 	c.expireVersions(step)
 	c.joinBelowFloor(step)
 	if c.state.Settings().AreDeletionsPaused() {
@@ -89,6 +86,9 @@ func (c *Collector) Plan(step *Step) {
 		if step.IsFull() {
 			return
 		}
+	}
+	if c.state.IsFormerHistoryRetained(step.ExpiredNumber) {
+		return
 	}
 	for entry := range c.retired.PopDue(min(step.ExpiredNumber, c.state.Watermark())) {
 		c.dropCopy(step, entry)
@@ -115,10 +115,15 @@ func (c *Collector) expireVersions(step *Step) {
 	for _, version := range c.expiryRetries {
 		if version.Phase() == catalog.Replaced {
 			c.replaced.Push(version.ReplacedAt(), version)
+		} else if c.state.IsFormerHistoryRetained(step.ExpiredNumber) {
+			// The recovery has given its copies new records, which would not be due before the next one.
+			for replica := range version.Replicas() {
+				c.retries.Push(step.Now, retiredCopy{version, replica.Worker(), replica.Since()})
+			}
 		}
 	}
 	c.expiryRetries = nil
-	for version := range c.replaced.PopDue(step.ExpiredNumber) {
+	for version := range c.replaced.PopDue(c.state.GetExpiryLimit(step.ExpiredNumber)) {
 		step.Add(&pb.Operation{Kind: placement.OpExpireVersion, Version: version.ID()})
 		c.expiryRetries = append(c.expiryRetries, version)
 		if step.IsFull() {

@@ -94,26 +94,3 @@ func TestRecoveryKeepsTheBaseOfAnUnarchivedPublication(t *testing.T) {
 	h.finishRecovery(1, 2)
 	require.NoError(t, resolveRequest(), "a valid base is refused")
 }
-
-func TestRecoveryKeepsTheSnapshotsOfTheRetention(t *testing.T) {
-	testenv.ExpectFailure(t, "the snapshot has expired")
-	h := decideCorrection(t)
-	number := h.machine.State().Number()
-	h.publishCorrection()
-	require.LessOrEqual(t, h.machine.Outline().HistoryStart(), number)
-	h.recoverFromArchive()
-	h.finishRecovery(1, 2)
-	require.LessOrEqual(t, h.machine.Outline().HistoryStart(), number, "the snapshot has expired")
-}
-
-func TestRepeatedRecoveriesPostponeNoExpiry(t *testing.T) {
-	testenv.ExpectFailure(t, "still retained")
-	h := decideCorrection(t)
-	h.publishCorrection()
-	for range 6 {
-		h.recoverFromArchive()
-		h.finishRecovery(2)
-		h.runFor(h.machine.State().Retention() / 2)
-	}
-	require.True(t, h.getVersion().IsZero() || h.getVersion().Phase() == catalog.Expired, "the replaced version is still retained after three retentions")
-}

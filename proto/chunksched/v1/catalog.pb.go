@@ -195,6 +195,7 @@ type CatalogEffect struct {
 	//	*CatalogEffect_RevokeInvitation
 	//	*CatalogEffect_RecordUsage
 	//	*CatalogEffect_RaiseCommandVersion
+	//	*CatalogEffect_RecordCommitAges
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
 	Call          *Call `protobuf:"bytes,30,opt,name=call,proto3" json:"call,omitempty"`
@@ -563,6 +564,15 @@ func (x *CatalogEffect) GetRaiseCommandVersion() uint32 {
 	return 0
 }
 
+func (x *CatalogEffect) GetRecordCommitAges() *CommitAges {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_RecordCommitAges); ok {
+			return x.RecordCommitAges
+		}
+	}
+	return nil
+}
+
 func (x *CatalogEffect) GetCall() *Call {
 	if x != nil {
 		return x.Call
@@ -737,6 +747,10 @@ type CatalogEffect_RaiseCommandVersion struct {
 	RaiseCommandVersion uint32 `protobuf:"varint,500,opt,name=raise_command_version,json=raiseCommandVersion,proto3,oneof"`
 }
 
+type CatalogEffect_RecordCommitAges struct {
+	RecordCommitAges *CommitAges `protobuf:"bytes,520,opt,name=record_commit_ages,json=recordCommitAges,proto3,oneof"`
+}
+
 func (*CatalogEffect_Initialize) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CreateDataset) isCatalogEffect_Effect() {}
@@ -808,6 +822,8 @@ func (*CatalogEffect_RevokeInvitation) isCatalogEffect_Effect() {}
 func (*CatalogEffect_RecordUsage) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_RaiseCommandVersion) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_RecordCommitAges) isCatalogEffect_Effect() {}
 
 // Call identifies an API call across its attempts.
 type Call struct {
@@ -1713,8 +1729,10 @@ type BeginEpoch struct {
 	// Zero if the catalog has every acknowledged decision, as the archive does. For a backup, its
 	// number: those between it and the epoch's first belong to a lost history, and are no valid bases.
 	LastKnownNumber uint64 `protobuf:"varint,1,opt,name=last_known_number,json=lastKnownNumber,proto3" json:"last_known_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From command version 5 on: the number of an earlier publication is uncertain, so no earlier snapshot can be read.
+	EndsHistory   bool `protobuf:"varint,520,opt,name=ends_history,json=endsHistory,proto3" json:"ends_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginEpoch) Reset() {
@@ -1754,6 +1772,66 @@ func (x *BeginEpoch) GetLastKnownNumber() uint64 {
 	return 0
 }
 
+func (x *BeginEpoch) GetEndsHistory() bool {
+	if x != nil {
+		return x.EndsHistory
+	}
+	return false
+}
+
+// CommitAges states for each of the ascending numbers that it is at least so old.
+type CommitAges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Numbers       []uint64               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	Nanoseconds   []int64                `protobuf:"varint,2,rep,packed,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitAges) Reset() {
+	*x = CommitAges{}
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitAges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitAges) ProtoMessage() {}
+
+func (x *CommitAges) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitAges.ProtoReflect.Descriptor instead.
+func (*CommitAges) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CommitAges) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *CommitAges) GetNanoseconds() []int64 {
+	if x != nil {
+		return x.Nanoseconds
+	}
+	return nil
+}
+
 // CatalogCheckpointRecord is one record of a catalog's checkpoint. The header comes first,
 // and a record refers only to earlier records.
 type CatalogCheckpointRecord struct {
@@ -1782,7 +1860,7 @@ type CatalogCheckpointRecord struct {
 
 func (x *CatalogCheckpointRecord) Reset() {
 	*x = CatalogCheckpointRecord{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[18]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1872,7 @@ func (x *CatalogCheckpointRecord) String() string {
 func (*CatalogCheckpointRecord) ProtoMessage() {}
 
 func (x *CatalogCheckpointRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[18]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1885,7 @@ func (x *CatalogCheckpointRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCheckpointRecord.ProtoReflect.Descriptor instead.
 func (*CatalogCheckpointRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CatalogCheckpointRecord) GetRecord() isCatalogCheckpointRecord_Record {
@@ -2084,13 +2162,16 @@ type CatalogHeader struct {
 	PartsEnabled     bool   `protobuf:"varint,40,opt,name=parts_enabled,json=partsEnabled,proto3" json:"parts_enabled,omitempty"`
 	// A release with parts initialized the cluster, so it began without older gateways.
 	CreatedWithParts bool `protobuf:"varint,41,opt,name=created_with_parts,json=createdWithParts,proto3" json:"created_with_parts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// These are set from command version 5 on; see catalog/retention.go.
+	HistoryStart  uint64      `protobuf:"varint,520,opt,name=history_start,json=historyStart,proto3" json:"history_start,omitempty"`
+	CommitAges    *CommitAges `protobuf:"bytes,521,opt,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogHeader) Reset() {
 	*x = CatalogHeader{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[19]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2183,7 @@ func (x *CatalogHeader) String() string {
 func (*CatalogHeader) ProtoMessage() {}
 
 func (x *CatalogHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[19]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2196,7 @@ func (x *CatalogHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHeader.ProtoReflect.Descriptor instead.
 func (*CatalogHeader) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CatalogHeader) GetClusterId() string {
@@ -2258,6 +2339,20 @@ func (x *CatalogHeader) GetCreatedWithParts() bool {
 	return false
 }
 
+func (x *CatalogHeader) GetHistoryStart() uint64 {
+	if x != nil {
+		return x.HistoryStart
+	}
+	return 0
+}
+
+func (x *CatalogHeader) GetCommitAges() *CommitAges {
+	if x != nil {
+		return x.CommitAges
+	}
+	return nil
+}
+
 // LostHistory states that the numbers between its two are no valid bases.
 type LostHistory struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2269,7 +2364,7 @@ type LostHistory struct {
 
 func (x *LostHistory) Reset() {
 	*x = LostHistory{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[20]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2376,7 @@ func (x *LostHistory) String() string {
 func (*LostHistory) ProtoMessage() {}
 
 func (x *LostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[20]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2389,7 @@ func (x *LostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostHistory.ProtoReflect.Descriptor instead.
 func (*LostHistory) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LostHistory) GetLastKnownNumber() uint64 {
@@ -2325,7 +2420,7 @@ type EpochEnd struct {
 
 func (x *EpochEnd) Reset() {
 	*x = EpochEnd{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2432,7 @@ func (x *EpochEnd) String() string {
 func (*EpochEnd) ProtoMessage() {}
 
 func (x *EpochEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2445,7 @@ func (x *EpochEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
 func (*EpochEnd) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpochEnd) GetEpochStart() uint64 {
@@ -2407,7 +2502,7 @@ type CatalogDataset struct {
 
 func (x *CatalogDataset) Reset() {
 	*x = CatalogDataset{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2514,7 @@ func (x *CatalogDataset) String() string {
 func (*CatalogDataset) ProtoMessage() {}
 
 func (x *CatalogDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2527,7 @@ func (x *CatalogDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDataset.ProtoReflect.Descriptor instead.
 func (*CatalogDataset) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CatalogDataset) GetId() uint64 {
@@ -2539,7 +2634,7 @@ type CatalogVersion struct {
 
 func (x *CatalogVersion) Reset() {
 	*x = CatalogVersion{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2646,7 @@ func (x *CatalogVersion) String() string {
 func (*CatalogVersion) ProtoMessage() {}
 
 func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2659,7 @@ func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogVersion.ProtoReflect.Descriptor instead.
 func (*CatalogVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CatalogVersion) GetId() uint64 {
@@ -2735,7 +2830,7 @@ type VersionDetails struct {
 
 func (x *VersionDetails) Reset() {
 	*x = VersionDetails{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2842,7 @@ func (x *VersionDetails) String() string {
 func (*VersionDetails) ProtoMessage() {}
 
 func (x *VersionDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2855,7 @@ func (x *VersionDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDetails.ProtoReflect.Descriptor instead.
 func (*VersionDetails) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VersionDetails) GetParent() uint64 {
@@ -2827,7 +2922,7 @@ type DeletedRange struct {
 
 func (x *DeletedRange) Reset() {
 	*x = DeletedRange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2934,7 @@ func (x *DeletedRange) String() string {
 func (*DeletedRange) ProtoMessage() {}
 
 func (x *DeletedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2947,7 @@ func (x *DeletedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedRange.ProtoReflect.Descriptor instead.
 func (*DeletedRange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeletedRange) GetDataset() uint64 {
@@ -2925,7 +3020,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3032,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3045,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CatalogChange) GetId() uint64 {
@@ -3097,7 +3192,7 @@ type EndedChange struct {
 
 func (x *EndedChange) Reset() {
 	*x = EndedChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3204,7 @@ func (x *EndedChange) String() string {
 func (*EndedChange) ProtoMessage() {}
 
 func (x *EndedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3217,7 @@ func (x *EndedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedChange.ProtoReflect.Descriptor instead.
 func (*EndedChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EndedChange) GetStatus() *Change {
@@ -3150,7 +3245,7 @@ type RevertContents struct {
 
 func (x *RevertContents) Reset() {
 	*x = RevertContents{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3257,7 @@ func (x *RevertContents) String() string {
 func (*RevertContents) ProtoMessage() {}
 
 func (x *RevertContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3270,7 @@ func (x *RevertContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertContents.ProtoReflect.Descriptor instead.
 func (*RevertContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevertContents) GetAdded() []*KeyRange {
@@ -3205,7 +3300,7 @@ type IdempotencyReceipt struct {
 
 func (x *IdempotencyReceipt) Reset() {
 	*x = IdempotencyReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3312,7 @@ func (x *IdempotencyReceipt) String() string {
 func (*IdempotencyReceipt) ProtoMessage() {}
 
 func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3325,7 @@ func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyReceipt.ProtoReflect.Descriptor instead.
 func (*IdempotencyReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IdempotencyReceipt) GetKeyHigh() uint64 {
@@ -3273,7 +3368,7 @@ type CallReceipt struct {
 
 func (x *CallReceipt) Reset() {
 	*x = CallReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3380,7 @@ func (x *CallReceipt) String() string {
 func (*CallReceipt) ProtoMessage() {}
 
 func (x *CallReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3393,7 @@ func (x *CallReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReceipt.ProtoReflect.Descriptor instead.
 func (*CallReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CallReceipt) GetCall() *Call {
@@ -3333,7 +3428,7 @@ type CatalogUpload struct {
 
 func (x *CatalogUpload) Reset() {
 	*x = CatalogUpload{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3440,7 @@ func (x *CatalogUpload) String() string {
 func (*CatalogUpload) ProtoMessage() {}
 
 func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3453,7 @@ func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogUpload.ProtoReflect.Descriptor instead.
 func (*CatalogUpload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CatalogUpload) GetUrl() string {
@@ -3418,7 +3513,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3525,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3538,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Roster) GetNames() []string {
@@ -3486,7 +3581,7 @@ type UpdateRoster struct {
 
 func (x *UpdateRoster) Reset() {
 	*x = UpdateRoster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3593,7 @@ func (x *UpdateRoster) String() string {
 func (*UpdateRoster) ProtoMessage() {}
 
 func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3606,7 @@ func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRoster.ProtoReflect.Descriptor instead.
 func (*UpdateRoster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UpdateRoster) GetAdded() []string {
@@ -3552,7 +3647,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xdd\x10\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xa9\x11\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3598,7 +3693,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x10claim_invitation\x18\xc9\x01 \x01(\v2\x1e.chunksched.v1.ClaimInvitationH\x00R\x0fclaimInvitation\x12.\n" +
 	"\x11revoke_invitation\x18\xca\x01 \x01(\tH\x00R\x10revokeInvitation\x12@\n" +
 	"\frecord_usage\x18\xcb\x01 \x01(\v2\x1a.chunksched.v1.RecordUsageH\x00R\vrecordUsage\x125\n" +
-	"\x15raise_command_version\x18\xf4\x03 \x01(\rH\x00R\x13raiseCommandVersion\x12'\n" +
+	"\x15raise_command_version\x18\xf4\x03 \x01(\rH\x00R\x13raiseCommandVersion\x12J\n" +
+	"\x12record_commit_ages\x18\x88\x04 \x01(\v2\x19.chunksched.v1.CommitAgesH\x00R\x10recordCommitAges\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
@@ -3666,10 +3762,15 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\"#\n" +
 	"\x0fArchiveLocation\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\"8\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"\\\n" +
 	"\n" +
 	"BeginEpoch\x12*\n" +
-	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\"\xfa\x06\n" +
+	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\"\n" +
+	"\fends_history\x18\x88\x04 \x01(\bR\vendsHistory\"H\n" +
+	"\n" +
+	"CommitAges\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12 \n" +
+	"\vnanoseconds\x18\x02 \x03(\x03R\vnanoseconds\"\xfa\x06\n" +
 	"\x17CatalogCheckpointRecord\x126\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.chunksched.v1.CatalogHeaderH\x00R\x06header\x12*\n" +
 	"\x0fcommand_version\x18\xf4\x03 \x01(\rH\x00R\x0ecommandVersion\x129\n" +
@@ -3689,7 +3790,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
 	"invitation\x12C\n" +
 	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
-	"\x06record\"\xeb\x06\n" +
+	"\x06record\"\xce\a\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3717,7 +3818,10 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"epoch_ends\x18\xa0\x01 \x03(\v2\x17.chunksched.v1.EpochEndR\tepochEnds\x12-\n" +
 	"\x12rolled_back_number\x18\xa1\x01 \x01(\x04R\x10rolledBackNumber\x12#\n" +
 	"\rparts_enabled\x18( \x01(\bR\fpartsEnabled\x12,\n" +
-	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\"Z\n" +
+	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\x12$\n" +
+	"\rhistory_start\x18\x88\x04 \x01(\x04R\fhistoryStart\x12;\n" +
+	"\vcommit_ages\x18\x89\x04 \x01(\v2\x19.chunksched.v1.CommitAgesR\n" +
+	"commitAges\"Z\n" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +
@@ -3870,7 +3974,7 @@ func file_chunksched_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(RootSource)(0),                 // 0: chunksched.v1.RootSource
 	(*CatalogRecord)(nil),           // 1: chunksched.v1.CatalogRecord
@@ -3891,51 +3995,52 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*AddUpload)(nil),               // 16: chunksched.v1.AddUpload
 	(*ArchiveLocation)(nil),         // 17: chunksched.v1.ArchiveLocation
 	(*BeginEpoch)(nil),              // 18: chunksched.v1.BeginEpoch
-	(*CatalogCheckpointRecord)(nil), // 19: chunksched.v1.CatalogCheckpointRecord
-	(*CatalogHeader)(nil),           // 20: chunksched.v1.CatalogHeader
-	(*LostHistory)(nil),             // 21: chunksched.v1.LostHistory
-	(*EpochEnd)(nil),                // 22: chunksched.v1.EpochEnd
-	(*CatalogDataset)(nil),          // 23: chunksched.v1.CatalogDataset
-	(*CatalogVersion)(nil),          // 24: chunksched.v1.CatalogVersion
-	(*VersionDetails)(nil),          // 25: chunksched.v1.VersionDetails
-	(*DeletedRange)(nil),            // 26: chunksched.v1.DeletedRange
-	(*CatalogChange)(nil),           // 27: chunksched.v1.CatalogChange
-	(*EndedChange)(nil),             // 28: chunksched.v1.EndedChange
-	(*RevertContents)(nil),          // 29: chunksched.v1.RevertContents
-	(*IdempotencyReceipt)(nil),      // 30: chunksched.v1.IdempotencyReceipt
-	(*CallReceipt)(nil),             // 31: chunksched.v1.CallReceipt
-	(*CatalogUpload)(nil),           // 32: chunksched.v1.CatalogUpload
-	(*Roster)(nil),                  // 33: chunksched.v1.Roster
-	(*UpdateRoster)(nil),            // 34: chunksched.v1.UpdateRoster
-	(*Dataset)(nil),                 // 35: chunksched.v1.Dataset
-	(*AcceptSchema)(nil),            // 36: chunksched.v1.AcceptSchema
-	(*Settings)(nil),                // 37: chunksched.v1.Settings
-	(*Invitation)(nil),              // 38: chunksched.v1.Invitation
-	(*ClaimInvitation)(nil),         // 39: chunksched.v1.ClaimInvitation
-	(*RecordUsage)(nil),             // 40: chunksched.v1.RecordUsage
-	(*Conflict)(nil),                // 41: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 42: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 43: chunksched.v1.ObjectState
-	(*UsageAccount)(nil),            // 44: chunksched.v1.UsageAccount
-	(*Patch)(nil),                   // 45: chunksched.v1.Patch
-	(ChangePriority)(0),             // 46: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 47: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 48: chunksched.v1.Change
-	(*WorkerContact)(nil),           // 49: chunksched.v1.WorkerContact
+	(*CommitAges)(nil),              // 19: chunksched.v1.CommitAges
+	(*CatalogCheckpointRecord)(nil), // 20: chunksched.v1.CatalogCheckpointRecord
+	(*CatalogHeader)(nil),           // 21: chunksched.v1.CatalogHeader
+	(*LostHistory)(nil),             // 22: chunksched.v1.LostHistory
+	(*EpochEnd)(nil),                // 23: chunksched.v1.EpochEnd
+	(*CatalogDataset)(nil),          // 24: chunksched.v1.CatalogDataset
+	(*CatalogVersion)(nil),          // 25: chunksched.v1.CatalogVersion
+	(*VersionDetails)(nil),          // 26: chunksched.v1.VersionDetails
+	(*DeletedRange)(nil),            // 27: chunksched.v1.DeletedRange
+	(*CatalogChange)(nil),           // 28: chunksched.v1.CatalogChange
+	(*EndedChange)(nil),             // 29: chunksched.v1.EndedChange
+	(*RevertContents)(nil),          // 30: chunksched.v1.RevertContents
+	(*IdempotencyReceipt)(nil),      // 31: chunksched.v1.IdempotencyReceipt
+	(*CallReceipt)(nil),             // 32: chunksched.v1.CallReceipt
+	(*CatalogUpload)(nil),           // 33: chunksched.v1.CatalogUpload
+	(*Roster)(nil),                  // 34: chunksched.v1.Roster
+	(*UpdateRoster)(nil),            // 35: chunksched.v1.UpdateRoster
+	(*Dataset)(nil),                 // 36: chunksched.v1.Dataset
+	(*AcceptSchema)(nil),            // 37: chunksched.v1.AcceptSchema
+	(*Settings)(nil),                // 38: chunksched.v1.Settings
+	(*Invitation)(nil),              // 39: chunksched.v1.Invitation
+	(*ClaimInvitation)(nil),         // 40: chunksched.v1.ClaimInvitation
+	(*RecordUsage)(nil),             // 41: chunksched.v1.RecordUsage
+	(*Conflict)(nil),                // 42: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 43: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 44: chunksched.v1.ObjectState
+	(*UsageAccount)(nil),            // 45: chunksched.v1.UsageAccount
+	(*Patch)(nil),                   // 46: chunksched.v1.Patch
+	(ChangePriority)(0),             // 47: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 48: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 49: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 50: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
 	5,  // 1: chunksched.v1.CatalogEffect.initialize:type_name -> chunksched.v1.Initialize
-	35, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
-	35, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
+	36, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
+	36, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
 	7,  // 4: chunksched.v1.CatalogEffect.delete_dataset:type_name -> chunksched.v1.DeleteDataset
 	12, // 5: chunksched.v1.CatalogEffect.submit_change:type_name -> chunksched.v1.SubmitChange
 	9,  // 6: chunksched.v1.CatalogEffect.cancel_change:type_name -> chunksched.v1.CancelChange
 	13, // 7: chunksched.v1.CatalogEffect.fail_change:type_name -> chunksched.v1.FailChange
 	14, // 8: chunksched.v1.CatalogEffect.set_root:type_name -> chunksched.v1.SetRoot
-	36, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
+	37, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
 	15, // 10: chunksched.v1.CatalogEffect.set_object_state:type_name -> chunksched.v1.SetObjectState
-	37, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
+	38, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
 	11, // 12: chunksched.v1.CatalogEffect.revoke_node:type_name -> chunksched.v1.RevokeNode
 	10, // 13: chunksched.v1.CatalogEffect.set_draining:type_name -> chunksched.v1.SetDraining
 	16, // 14: chunksched.v1.CatalogEffect.add_upload:type_name -> chunksched.v1.AddUpload
@@ -3943,57 +4048,59 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	6,  // 16: chunksched.v1.CatalogEffect.forget_uploads:type_name -> chunksched.v1.NameList
 	4,  // 17: chunksched.v1.CatalogEffect.record_outcome:type_name -> chunksched.v1.CallOutcome
 	17, // 18: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
-	34, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
+	35, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
 	18, // 20: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
-	38, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
-	39, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
-	40, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
-	3,  // 24: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	41, // 25: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	37, // 26: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	27, // 27: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
-	24, // 28: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	42, // 29: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	30, // 30: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	42, // 31: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	43, // 32: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
-	20, // 33: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
-	23, // 34: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
-	24, // 35: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	26, // 36: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	27, // 37: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	30, // 38: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	31, // 39: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	32, // 40: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	38, // 41: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
-	44, // 42: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
-	37, // 43: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	33, // 44: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
-	17, // 45: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
-	21, // 46: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	22, // 47: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
-	35, // 48: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	42, // 49: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 50: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	45, // 51: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	43, // 52: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	25, // 53: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
-	24, // 54: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
-	46, // 55: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	47, // 56: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	47, // 57: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	48, // 58: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	47, // 59: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	24, // 60: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 61: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 62: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	49, // 63: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	49, // 64: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	39, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
+	40, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
+	41, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
+	19, // 24: chunksched.v1.CatalogEffect.record_commit_ages:type_name -> chunksched.v1.CommitAges
+	3,  // 25: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
+	42, // 26: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	38, // 27: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	28, // 28: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	25, // 29: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
+	43, // 30: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	31, // 31: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	43, // 32: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	44, // 33: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	21, // 34: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
+	24, // 35: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
+	25, // 36: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
+	27, // 37: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	28, // 38: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	31, // 39: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	32, // 40: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	33, // 41: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	39, // 42: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
+	45, // 43: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
+	38, // 44: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	34, // 45: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	17, // 46: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
+	22, // 47: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
+	23, // 48: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
+	19, // 49: chunksched.v1.CatalogHeader.commit_ages:type_name -> chunksched.v1.CommitAges
+	36, // 50: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	43, // 51: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 52: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	46, // 53: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	44, // 54: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	26, // 55: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
+	25, // 56: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
+	47, // 57: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	48, // 58: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	48, // 59: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	49, // 60: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	48, // 61: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	25, // 62: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 63: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 64: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	50, // 65: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	50, // 66: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -4040,9 +4147,10 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_RevokeInvitation)(nil),
 		(*CatalogEffect_RecordUsage)(nil),
 		(*CatalogEffect_RaiseCommandVersion)(nil),
+		(*CatalogEffect_RecordCommitAges)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
-	file_chunksched_v1_catalog_proto_msgTypes[18].OneofWrappers = []any{
+	file_chunksched_v1_catalog_proto_msgTypes[19].OneofWrappers = []any{
 		(*CatalogCheckpointRecord_Header)(nil),
 		(*CatalogCheckpointRecord_CommandVersion)(nil),
 		(*CatalogCheckpointRecord_Dataset)(nil),
@@ -4059,14 +4167,14 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogCheckpointRecord_Invitation)(nil),
 		(*CatalogCheckpointRecord_UsageAccount)(nil),
 	}
-	file_chunksched_v1_catalog_proto_msgTypes[22].OneofWrappers = []any{}
+	file_chunksched_v1_catalog_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_catalog_proto_rawDesc), len(file_chunksched_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -226,8 +226,10 @@ type CheckpointHeader struct {
 	ServedBatches []*ServedBatch `protobuf:"bytes,200,rep,name=served_batches,json=servedBatches,proto3" json:"served_batches,omitempty"`
 	// The start of the hour in which every worker's OpenUsage belongs, once that hour's closing has ended.
 	UsageHourUnixSeconds int64 `protobuf:"varint,201,opt,name=usage_hour_unix_seconds,json=usageHourUnixSeconds,proto3" json:"usage_hour_unix_seconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From command version 5 on: the number that ended this epoch's recovery.
+	RecoveryEnd   uint64 `protobuf:"varint,520,opt,name=recovery_end,json=recoveryEnd,proto3" json:"recovery_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -361,6 +363,13 @@ func (x *CheckpointHeader) GetServedBatches() []*ServedBatch {
 func (x *CheckpointHeader) GetUsageHourUnixSeconds() int64 {
 	if x != nil {
 		return x.UsageHourUnixSeconds
+	}
+	return 0
+}
+
+func (x *CheckpointHeader) GetRecoveryEnd() uint64 {
+	if x != nil {
+		return x.RecoveryEnd
 	}
 	return 0
 }
@@ -785,7 +794,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06staged\x18\x12 \x01(\v2\x1b.chunksched.v1.StagedEffectH\x00R\x06staged\x12\x12\n" +
 	"\x03end\x18\t \x01(\bH\x00R\x03endB\b\n" +
 	"\x06recordJ\x04\b\x03\x10\tJ\x04\b\n" +
-	"\x10\x0eJ\x04\b\x0f\x10\x10\"\xd7\x05\n" +
+	"\x10\x0eJ\x04\b\x0f\x10\x10\"\xfb\x05\n" +
 	"\x10CheckpointHeader\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1c\n" +
@@ -802,7 +811,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0fstarted_changes\x18\x15 \x03(\x04R\x0estartedChanges\x12@\n" +
 	"\x0frouted_settings\x18\x16 \x01(\v2\x17.chunksched.v1.SettingsR\x0eroutedSettings\x12B\n" +
 	"\x0eserved_batches\x18\xc8\x01 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x126\n" +
-	"\x17usage_hour_unix_seconds\x18\xc9\x01 \x01(\x03R\x14usageHourUnixSecondsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1d\x10[\"U\n" +
+	"\x17usage_hour_unix_seconds\x18\xc9\x01 \x01(\x03R\x14usageHourUnixSeconds\x12\"\n" +
+	"\frecovery_end\x18\x88\x04 \x01(\x04R\vrecoveryEndJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1d\x10[\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
