@@ -34,7 +34,11 @@ type splitCluster struct {
 }
 
 func startSplitCluster(t *testing.T, format string) *splitCluster {
-	c := &splitCluster{workspace: newWorkspace(t), format: format}
+	return newWorkspace(t).startSplitCluster(format)
+}
+
+func (w workspace) startSplitCluster(format string) *splitCluster {
+	t, c := w.t, &splitCluster{workspace: w, format: format}
 	c.dev = c.startDev("--workers", "15", "--gateways", "1", "--capacity", "950kB", "--download-budget", "150kB/s", "--set", "heartbeat_interval=1s,grace_window=25s,max_query_duration=10s")
 	c.largeWorkers = c.dev.listNodes("worker")[:3]
 	c.restartLargeWorkers("1kB/s")
