@@ -15,8 +15,8 @@
 
 **Limits.**
 
-- The history ends if the number of a publication is uncertain: the recovery repeats it, or only the recovering disk has it, where it may be uncommitted. A guess would give `snapshot=N` other rows than N had. It also ends at an accepted loss, and if the cluster may be a copy.
+- The history ends if the number of a publication is uncertain: the recovery repeats it, or only the recovering disk has it, where it may be uncommitted. A guess would give `snapshot=N` other rows than N had. It also ends at an accepted loss or a skipped epoch, and if the cluster may be a copy.
 - The first of several recoveries still repeats one retention, and each further one a sixteenth.
 - Surplus copies of visible versions, and copies that a worker reports only after their version has expired, wait for a whole retention without a recovery. Inventories cannot say since when they are unlisted.
 
-**Tests.** `TestRecoveryKeepsTheSnapshotsOfTheRetention`, `TestRecoveryEndsTheHistoryAtAnUncertainPublication`, `TestRecoveryKeepsNoSnapshotWithAnExpiredVersion`, `TestExactSnapshotOutlastsTheLossOfEverySchedulerDisk`, `TestRepeatedRecoveriesPostponeNoExpiry`, `TestRepeatedRecoveriesDropAReplacedCopyAfterOneRetention`.
+**Tests.** `TestRecoveryKeepsTheSnapshotsOfTheRetention`, `TestRecoveryEndsTheHistoryAtAnUncertainPublication`, `TestRecoveryKeepsNoSnapshotWithAnExpiredVersion`, `TestExactSnapshotOutlastsTheLossOfEverySchedulerDisk`, `TestRepeatedRecoveriesPostponeNoExpiry`, `TestRepeatedRecoveriesDropAReplacedCopyAfterOneRetention`. `TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication` and `TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy` are expected to fail.

@@ -71,13 +71,15 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 		return Errorf(Conflict, "epoch %d does not follow epoch %d", epoch, c.Epoch())
 	}
 	hasLostHistory := effect.GetLastKnownNumber() != 0
+	// Only another history can have the snapshots of a skipped epoch.
+	skipsEpoch := nodeprotocol.GetEpoch(c.commit.Number) > c.Epoch()+1
 	first := c.takeNumber()
 	c.epochStart, c.lastVersion, c.lastChange, c.lastDataset = first, first, first, first
 	if c.recoveredSequence = cmp.Or(c.recoveredSequence, c.sequence); hasLostHistory {
 		c.recoveredSequence = math.MaxUint64
 		c.lostHistories = append(slices.Clip(c.lostHistories), &pb.LostHistory{LastKnownNumber: effect.GetLastKnownNumber(), NextNumber: first})
 	}
-	if hasLostHistory || effect.GetEndsHistory() {
+	if hasLostHistory || skipsEpoch || effect.GetEndsHistory() {
 		c.raiseHistoryStart(first)
 	}
 	if c.heldSince != 0 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -93,4 +94,31 @@ func TestRecoveryKeepsTheBaseOfAnUnarchivedPublication(t *testing.T) {
 	h.restoreBackup(archived)
 	h.finishRecovery(1, 2)
 	require.NoError(t, resolveRequest(), "a valid base is refused")
+}
+
+func TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication(t *testing.T) {
+	testenv.ExpectFailure(t, "the snapshot has expired")
+	h := decideCorrection(t)
+	number := h.machine.State().Version(1).VisibleFrom()
+	h.recoverFromArchive()
+	h.finishRecovery(1, 2)
+	require.LessOrEqual(t, h.machine.Outline().HistoryStart(), number, "the snapshot has expired")
+}
+
+func TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy(t *testing.T) {
+	testenv.ExpectFailure(t, "still retained")
+	h := decideCorrection(t)
+	h.publishCorrection()
+	h.runFor(h.machine.State().Retention() + time.Minute)
+	isDropped := false
+	for range 6 {
+		h.recoverFromArchive()
+		h.finishRecovery(2)
+		h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1, Size: 1}}
+		h.runFor(3 * time.Second)
+		h.workers[0].unknown = nil
+		h.runFor(h.machine.State().Retention() / 2)
+		isDropped = isDropped || !h.getVersion().HasReplica(func(replica placement.Replica) bool { return replica.State() == placement.Retired })
+	}
+	require.True(t, isDropped, "the copy of the expired version is still retained after three retentions")
 }
