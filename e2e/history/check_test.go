@@ -100,7 +100,7 @@ func (c *checker) checkAdministration() {
 func (c *checker) checkAnswers() {
 	versions := map[uint64]listedChunk{}
 	for _, r := range c.Reads {
-		c.checkRule(ruleFailedQuery, r.Failure == "" || c.isUnavoidable(r), "%+v", r)
+		c.checkRule(ruleFailedQuery, r.Failure == "" || c.isUnavoidable(r, r.Slots.From*slotKeys, r.Slots.To*slotKeys), "%+v", r)
 		if r.Failure != "" {
 			continue
 		}
@@ -125,9 +125,9 @@ func (c *checker) checkLease(r read) {
 
 // isUnavoidable accepts a failure of the gateway itself, and the end of a lease that could not be renewed.
 // On a current gateway, no fault of a worker or of the archive excuses a failed query.
-func (c *checker) isUnavoidable(r read) bool {
+func (c *checker) isUnavoidable(r read, fromKey, toKey int) bool {
 	// A stale gateway knows no repair.
-	mayLackHolders := r.IsStale && r.Failure != "stale_snapshot" && c.mayHaveNoCopy(r, c.publishedAt[r.Snapshot])
+	mayLackHolders := r.IsStale && !r.IsListing && r.Failure != "stale_snapshot" && c.mayHaveNoCopy(r, c.newKeyTarget(r, fromKey, toKey))
 	return mayLackHolders || c.isUnavoidableWithAHolder(r)
 }
 
@@ -136,7 +136,7 @@ func (c *checker) isUnavoidableWithAHolder(r read) bool {
 	if r.Failure == "stale_snapshot" {
 		// Workers of v0.3.0 refuse a replaced version to a stale gateway of that release.
 		isRefusedByWorkers := r.IsReleased && r.IsStale && c.mayReadReplacedVersion(r)
-		return (!r.AllowStale || isRefusedByWorkers) && c.mayPreventRenewal(r)
+		return (!r.AllowStale || isRefusedByWorkers) && c.mayHaveLostLease(r)
 	}
 	return slices.ContainsFunc(c.Faults, func(f fault) bool {
 		if f.Name == faultWithoutWorkers && !r.IsReleased && !c.hasSchedulerFault(r.interval) {
@@ -161,25 +161,25 @@ func (c *checker) hasSchedulerFault(period interval) bool {
 	return slices.ContainsFunc(c.Faults, func(f fault) bool { return f.Target == roleScheduler && f.overlaps(period) })
 }
 
-// mayPreventRenewal reports whether a fault may have kept new snapshots from the gateway of r.
-func (c *checker) mayPreventRenewal(r read) bool {
+// mayHaveLostLease reports whether the gateway of r may have had no renewal for graceWindow. Its
+// last one can precede a fault by a heartbeat interval, and by the delays of a busy machine.
+func (c *checker) mayHaveLostLease(r read) bool {
+	const maxRenewalAge = graceWindow / 2
+	return c.mayPreventRenewal(r.Gateway, interval{r.Start - graceWindow, r.End - graceWindow + maxRenewalAge})
+}
+
+// mayPreventRenewal reports whether a fault during period may have kept new snapshots from gateway.
+func (c *checker) mayPreventRenewal(gateway string, period interval) bool {
 	return slices.ContainsFunc(c.Faults, func(f fault) bool {
-		preventsRenewal := f.Target == r.Gateway && f.Name != faultWithoutWorkers || f.Target == roleScheduler && (f.Name != "archive-outage" || c.lacksUpgradedMajority(f))
-		return preventsRenewal && f.overlaps(interval{r.Start - graceWindow, r.End})
+		preventsRenewal := f.Target == gateway && f.Name != faultWithoutWorkers || f.Target == roleScheduler && (f.Name != "archive-outage" || c.lacksUpgradedMajority(f))
+		return preventsRenewal && f.overlaps(period)
 	})
 }
 
 func (c *checker) checkVersionReads() {
 	for _, r := range c.VersionReads {
-		isIntact := func(worker string) bool {
-			return !slices.ContainsFunc(c.Faults, func(f fault) bool {
-				// A listing can name a worker whose loss the schedulers have not yet recorded.
-				return f.Target == worker && f.hindersReads() && (f.overlaps(r.Read.interval) || f.losesFiles() && f.overlaps(interval{r.ListedAt - graceWindow, r.Read.End}))
-			})
-		}
-		hasIntactReplica := slices.ContainsFunc(r.Replicas, isIntact) &&
-			!slices.ContainsFunc(r.Parts, func(part listedPart) bool { return !slices.ContainsFunc(part.Replicas, isIntact) })
-		isExcused := !hasIntactReplica || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidableWithAHolder(r.Read)
+		isExcused := r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidableWithAHolder(r.Read) ||
+			c.lacksIntactHolder(heldChunk{Replicas: r.Replicas, Parts: r.Parts}, r.Read, r.ListedAt)
 		c.checkRule(ruleLostVersion, r.HasListedBytes || r.Read.Failure != "" && isExcused, "%+v", r)
 	}
 }

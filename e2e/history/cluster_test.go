@@ -22,6 +22,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/base/childprocess"
 	"github.com/fathom-archive/chunksched/internal/base/ports"
@@ -58,6 +59,10 @@ type cluster struct {
 	hasRewrites bool
 	// relayedPercent of the workers accept no connection: 0, 50 or 100.
 	relayedPercent int
+	// With hasSlowLinks, uplinks has the limits of some workers, by name.
+	hasSlowLinks  bool
+	uplinks       map[string]*rate.Limiter
+	slowLinkBytes atomic.Int64
 	// contents maps the SHA-256 of each submitted file to its bytes.
 	contents sync.Map
 	// revisions maps the SHA-256 of each file of fileDatasets to its revision.
@@ -148,6 +153,7 @@ func startCluster(t *testing.T, program, store string, options ...func(*cluster)
 	}
 	c.configureOrigin(store)
 	c.schedulers, c.workers, c.gateways = c.createNodes(roleScheduler, 3), c.createWorkers(), c.createNodes(roleGateway, gatewayCount)
+	c.configureSlowLinks()
 	t.Cleanup(func() {
 		c.killNodes(c.listNodes()...)
 		c.client.CloseIdleConnections()

@@ -97,45 +97,82 @@ func (n *node) breakEngine() (repairEngine func()) {
 
 func (c *cluster) runEngineReader(ctx context.Context, random *rand.Rand, gateway *node, allowStale bool) {
 	for sleepFor(ctx, 100*time.Millisecond) {
-		slots := c.drawSlots(random)
-		r := keyRangeRead{
-			Read:    read{AllowStale: allowStale, EngineQuery: fmt.Sprint("query-", random.Uint32())},
-			FromKey: slots.From*slotKeys + random.IntN(slotKeys/2), ToKey: slots.To*slotKeys - random.IntN(slotKeys/2), SkipsAgreement: random.IntN(3) == 0,
-		}
-		c.readKeyRange(&r, gateway, fmt.Sprintf("query?require_agreement=%t&", !r.SkipsAgreement))
-		appendRecord(c, &c.history.EngineReads, r)
+		c.queryEngines(random, gateway, c.drawSlots(random), allowStale)
 	}
+}
+
+func (c *cluster) queryEngines(random *rand.Rand, gateway *node, slots slotRange, allowStale bool) {
+	r := keyRangeRead{
+		Read:    read{AllowStale: allowStale, EngineQuery: fmt.Sprint("query-", random.Uint32())},
+		FromKey: slots.From*slotKeys + random.IntN(slotKeys/2), ToKey: slots.To*slotKeys - random.IntN(slotKeys/2), SkipsAgreement: random.IntN(3) == 0,
+	}
+	c.readKeyRange(&r, gateway, fmt.Sprintf("query?require_agreement=%t&", !r.SkipsAgreement))
+	appendRecord(c, &c.history.EngineReads, r)
+}
+
+// queryChunkInParts gives each run one such engine query. Beside the other publishers, few rewrites are split.
+func (c *cluster) queryChunkInParts(random *rand.Rand) {
+	gateway, slots := c.gateways[gatewayCount-1], slotRange{groupSlots, 2 * groupSlots}
+	c.waitUntil("a rewritten chunk is in parts", func() bool {
+		c.waitUntilIdle()
+		c.waitForGateways()
+		j := c.buildRewrite(slots, c.queryGateway(gateway, slots, true, true).Snapshot)
+		j.Arguments += " --wait"
+		c.runJob(c.prepareJob(j), waitTimeout)
+		listings := map[string][]heldChunk{}
+		c.recordHolders(gateway, listings)
+		return slices.ContainsFunc(listings["events"], heldChunk.hasParts)
+	})
+	c.queryEngines(random, gateway, slots, false)
 }
 
 func (c *checker) checkEngineReads() {
 	for _, r := range c.EngineReads {
 		mayBeFalse := r.SkipsAgreement && slices.ContainsFunc(c.Faults, func(f fault) bool { return f.breaksEngine() && f.overlaps(r.Read.interval) })
 		c.checkRule(ruleWrongEngineAnswer, mayBeFalse || c.hasExpectedBytes(r), "%+v", r)
-		c.checkRule(ruleFailedEngineQuery, r.Read.Failure == "" || c.isUnavoidable(r.Read) || c.mayFailEngineQuery(r), "%+v", r)
+		c.checkRule(ruleFailedEngineQuery, r.Read.Failure == "" || c.isUnavoidable(r.Read, r.FromKey, r.ToKey) || c.mayFailEngineQuery(r), "%+v", r)
 		if r.Read.Failure == "" {
 			c.checkLease(r.Read)
+			chunks, _ := c.listHeldChunks(c.newKeyTarget(r.Read, r.FromKey, r.ToKey))
+			if slices.ContainsFunc(chunks, heldChunk.hasParts) {
+				c.counts[splitEngineReadCount]++
+			}
 		}
 	}
 }
 
 func (f fault) breaksEngine() bool { return f.Name == faultBrokenEngine || f.Name == faultForging }
 
+// mayFailEngineQuery accepts only faults of the holders of the query's chunks.
 func (c *checker) mayFailEngineQuery(r keyRangeRead) bool {
-	workers := map[string]bool{}
-	for _, f := range c.Faults {
-		if f.Target == roleScheduler || f.Name == faultDrained {
-			continue
-		}
-		// Without agreement, a break after a chunk's first byte is final. A gateway's fault breaks its tunnels.
-		if r.SkipsAgreement && f.overlaps(r.Read.interval) && (f.Start > r.Read.Start-time.Second || f.breaksEngine() || f.Name == faultRolledBack || f.Name == faultCorrupted) {
-			return true
-		}
-		if strings.HasPrefix(f.Target, roleWorker) && (f.overlaps(r.Read.interval) || f.losesFiles() && f.overlaps(interval{r.Read.Start - 2*graceWindow, r.Read.End})) {
-			workers[f.Target] = true
-		}
-	}
+	target, quorum := c.newKeyTarget(r.Read, r.FromKey, r.ToKey), 2
 	if r.SkipsAgreement {
-		return len(workers) >= floor
+		quorum = 1
 	}
-	return len(workers) >= floor-1
+	return r.Read.Failure != "stale_snapshot" && c.hasHeldChunk(target, func(held heldChunk) bool {
+		holders := c.listEngineHolders(held, r.Read)
+		faultyCount := c.countFaultyHolders(holders, r.Read, target.listedAt, func(f fault) bool { return f.Name != faultDrained })
+		return faultyCount > 0 && len(holders)-faultyCount < quorum || c.lacksIntactHolder(held, r.Read, target.listedAt) ||
+			r.SkipsAgreement && c.mayHaveNoContinuation(r, held, holders)
+	})
+}
+
+// mayHaveNoContinuation reports whether a holder's connection may have broken where no other answer can continue its own:
+// after false bytes, or after its last byte.
+func (c *checker) mayHaveNoContinuation(r keyRangeRead, held heldChunk, holders []string) bool {
+	hasFault := func(matches func(fault) bool) bool {
+		return slices.ContainsFunc(c.Faults, func(f fault) bool { return f.overlaps(r.Read.interval) && matches(f) })
+	}
+	mayBreak := hasFault(func(f fault) bool {
+		// A gateway's fault breaks its tunnels and detours.
+		return strings.HasPrefix(f.Target, roleGateway) || slices.Contains(holders, f.Target) && f.Name != faultDrained && f.Name != faultBrokenEngine
+	})
+	mayBeFalse := hasFault(func(f fault) bool { return slices.Contains(holders, f.Target) && f.breaksEngine() })
+	var rows []byte
+	for key := r.FromKey; key < min(r.ToKey, held.End); key++ {
+		rows = append(rows, c.findWrite(key/slotKeys, r.Read.Snapshot).content.buildKeyRows(key, key+1)...)
+	}
+	// Until an answer is complete, the gateway withholds the end of its last row.
+	hasLastByte := r.ByteCount+len("}\n") == len(prefixRows(rows, r.Read.EngineQuery))
+	return mayBreak && (mayBeFalse || hasLastByte)
 }

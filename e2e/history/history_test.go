@@ -64,7 +64,7 @@ func TestHistoryOfPartsKeepsPromises(t *testing.T) {
 	runHistories(t, []string{storeFile, storeS3, storeFile, storeFile}, enableRewrites)
 }
 
-// runHistories distributes each seed's faults among one cluster for each of stores. Every other one has relays, for half or all of its workers.
+// runHistories distributes each seed's faults among one cluster for each of stores. Every other one has relays, for half or all of its workers, and half of them have slow links.
 // A seed fixes the faults and their order, but not the timing.
 func runHistories(t *testing.T, stores []string, options ...func(*cluster)) {
 	t.Parallel()
@@ -78,7 +78,10 @@ func runHistories(t *testing.T, stores []string, options ...func(*cluster)) {
 			share := faults[index*len(faults)/clusterCount : (index+1)*len(faults)/clusterCount]
 			t.Run(fmt.Sprintf("seed-%d-%d-%s", seed, index, stores[index]), func(t *testing.T) {
 				t.Parallel()
-				c := startCluster(t, program, stores[index], append(slices.Clip(options), func(c *cluster) { c.relayedPercent = []int{50, 0, 100, 0}[(seed+uint64(index))%4] })...)
+				c := startCluster(t, program, stores[index], append(slices.Clip(options), func(c *cluster) {
+					variant := (seed + uint64(index)) % 4
+					c.relayedPercent, c.hasSlowLinks = []int{50, 0, 100, 0}[variant], variant < 2
+				})...)
 				c.recordRun(rand.New(rand.NewPCG(seed, uint64(index+1))), share)
 				c.requireValidHistory()
 			})
@@ -99,13 +102,16 @@ func (c *cluster) requireValidHistory() {
 	}
 	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload, ruleWrongFeed, ruleWrongSnapshot, ruleWrongEngineAnswer}
 	if c.hasRewrites {
-		rules = append(rules, ruleWrongRange, ruleWrongParquet, ruleMixedTables, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, splitVersionCount)
+		rules = append(rules, ruleWrongRange, ruleWrongParquet, ruleMixedTables, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, splitVersionCount, splitEngineReadCount)
 		assert.Positive(c.t, c.forgeryCount.Load(), "forged responses")
 		c.t.Logf("forged %d responses, %d of them in frames and %d in tunnels; broke %d engine answers; relayed %d bytes to peers",
 			c.forgeryCount.Load(), c.forgedFrameCount.Load(), c.forgedTunnelCount.Load(), c.brokenEngineAnswerCount.Load(), c.relayedUploadBytes.Load())
 		if c.relayedPercent == 100 {
 			assert.Positive(c.t, c.relayedUploadBytes.Load(), "bytes from relayed peers")
 		}
+	}
+	if c.hasSlowLinks {
+		assert.Positive(c.t, c.slowLinkBytes.Load(), "bytes on slow links")
 	}
 	for _, rule := range rules {
 		assert.Positive(c.t, verdict.counts[rule], "cases of %q", rule)
@@ -120,6 +126,10 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 		c.upgradeSchedulers(random)
 	}
 	c.publishCorrection()
+	if c.hasRewrites {
+		// A separate generator keeps the faults of each seed.
+		c.queryChunkInParts(rand.New(rand.NewPCG(0, 0)))
+	}
 	var readers, writers sync.WaitGroup
 	startTask := func(group *sync.WaitGroup, task func(*rand.Rand)) {
 		forked := rand.New(rand.NewPCG(random.Uint64(), 0))
@@ -132,6 +142,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 			startTask(&readers, func(random *rand.Rand) { c.runReader(readContext, random, gateway, allowStale) })
 			startTask(&readers, func(random *rand.Rand) { c.runEngineReader(readContext, random, gateway, allowStale) })
 		}
+		readers.Go(func() { c.runHolderScanner(readContext, gateway) })
 	}
 	startTask(&readers, func(random *rand.Rand) { c.runVersionReader(readContext, random) })
 	startTask(&readers, func(random *rand.Rand) { c.runFeedReader(readContext, random) })
@@ -152,6 +163,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 			startTask(&readers, func(random *rand.Rand) { c.runRangeReader(readContext, random, gateway) })
 		}
 		readers.Go(func() { c.runFloorScanner(readContext) })
+		readers.Go(func() { c.runWholeCopyScanner(readContext) })
 		readers.Go(func() { c.runSpaceScanner(readContext) })
 	}
 	for _, publish := range publishers {

@@ -39,6 +39,13 @@ func (h *history) addRead(second int, snapshot uint64, jobID int) *read {
 	return &h.Reads[len(h.Reads)-1]
 }
 
+// addHolders records a listing of the first slot.
+func (h *history) addHolders(version, snapshot uint64, workers ...string) *heldChunk {
+	chunks := []heldChunk{{listedChunk: listedChunk{End: slotKeys, Version: version, SHA256: "hash"}, Replicas: workers}}
+	h.HolderListings = append(h.HolderListings, holderListing{"events", snapshot, chunks})
+	return &chunks[0]
+}
+
 // buildValidHistory has an append, a correction, a refusal and a cancellation.
 func buildValidHistory() *history {
 	h := &history{
@@ -48,8 +55,9 @@ func buildValidHistory() *history {
 		RevocationProbes: []revocationProbe{{result: result{ExitStatus: 1}}},
 		DiskScans:        []diskScan{{"worker-1", 0, "first"}, {"worker-1", 1, "second"}},
 		IdleDownloads:    []idleDownload{{"worker-1", 1000, 1000}},
-		Faults:           []fault{{buildInterval(60), "three-emptied", roleScheduler}, {buildInterval(70), faultKilled, "worker-1"}},
+		Faults:           []fault{{interval{56 * time.Second, 60 * time.Second}, "three-emptied", roleScheduler}, {buildInterval(70), faultKilled, "worker-1"}},
 	}
+	h.addHolders(1, 10, "worker-1", "worker-2", "worker-3")
 	h.addJob(10, 0, stateVisible)
 	h.addRead(11, 10, 1)
 	h.addJob(20, 10, stateVisible)
@@ -156,7 +164,7 @@ func TestEachCheckCanFail(t *testing.T) {
 			for _, worker := range []string{"worker-1", "worker-2", "worker-3"} {
 				h.addFault(faultDrained, worker)
 			}
-			h.ByteRangeReads = []byteRangeRead{{Read: read{interval: buildInterval(11), Failure: "chunk_unavailable"}}}
+			h.ByteRangeReads = []byteRangeRead{{Read: read{interval: buildInterval(11), Failure: "chunk_unavailable"}, Version: 1}}
 		}},
 		{"engine gets another query's body", ruleWrongEngineAnswer, func(h *history) { h.EngineReads[0].Read.EngineQuery = "other" }},
 		{"lying engine is believed", ruleWrongEngineAnswer, func(h *history) {

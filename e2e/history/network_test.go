@@ -24,6 +24,8 @@ import (
 // clientName stands for every process that is no node.
 const clientName = "client"
 
+const proxyBufferSize = 32 << 10
+
 // partition reports whether the bytes from sender to receiver are held back. As in TCP, they arrive once it ends.
 type partition func(sender, receiver string) bool
 
@@ -115,7 +117,7 @@ func (c *cluster) forwardConnection(inbound net.Conn, target *node, delayedReadI
 }
 
 func (c *cluster) copyBytes(destination, source net.Conn, getSender, getReceiver func() string, delayedReadIndex int, countBytes func(int)) {
-	buffer := make([]byte, 32<<10)
+	buffer := make([]byte, proxyBufferSize)
 	for index := 0; ; index++ {
 		isDelayed := index == delayedReadIndex
 		if isDelayed {
@@ -124,6 +126,7 @@ func (c *cluster) copyBytes(destination, source net.Conn, getSender, getReceiver
 		}
 		size, err := source.Read(buffer)
 		countBytes(size)
+		c.waitForUplink(getSender, getReceiver, size)
 		if isDelayed {
 			sleepFor(c.ctx, 2*time.Second+rand.N(5*time.Second))
 		}

@@ -4,6 +4,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -31,6 +32,10 @@ type listedVersion struct {
 	listedChunk
 	URL      string
 	Size     int
+	Replicas []string
+	Parts    []listedPart
+	dataset  string
+	snapshot uint64
 	listedAt time.Duration
 }
 
@@ -48,7 +53,7 @@ func (c *cluster) listVersions(gateway *node, allowStale bool) (versions []liste
 			return nil, false
 		}
 		for _, listed := range listing.Chunks {
-			listed.listedAt = answer.Start
+			listed.dataset, listed.snapshot, listed.listedAt = dataset, answer.Snapshot, answer.Start
 			versions = append(versions, listed)
 		}
 	}
@@ -127,7 +132,7 @@ func (c *cluster) readByteRange(random *rand.Rand, gateway *node, version listed
 
 func (c *checker) checkRangeReads() {
 	for _, r := range c.KeyRangeReads {
-		c.checkRule(ruleFailedQuery, r.Read.Failure == "" || c.isUnavoidable(r.Read), "%+v", r)
+		c.checkRule(ruleFailedQuery, r.Read.Failure == "" || c.isUnavoidable(r.Read, r.FromKey, r.ToKey), "%+v", r)
 		c.checkRule(c.selectRangeRule(r.Read), c.hasExpectedBytes(r), "%+v", r)
 	}
 	for _, r := range c.ByteRangeReads {
@@ -139,13 +144,15 @@ func (c *checker) checkRangeReads() {
 }
 
 func (c *checker) checkByteRangeRead(rule string, r byteRangeRead) {
-	isExcused := c.mayHaveNoCopy(r.Read, r.ListedAt) || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)
-	c.checkRule(rule, r.HasSubmittedBytes || r.Read.Failure != "" && isExcused, "%+v", r)
+	c.checkRule(rule, r.HasSubmittedBytes || r.Read.Failure != "" && c.mayLackVersion(r), "%+v", r)
 }
 
-// mayHaveNoCopy allows for replaced versions, which are not repaired. A listing does not name the holders of parts.
-func (c *checker) mayHaveNoCopy(r read, listedAt time.Duration) bool {
-	return c.countFaultyWorkers(r.interval, listedAt-graceWindow) >= floor
+func (c *checker) mayLackVersion(r byteRangeRead) bool {
+	target := readTarget{version: r.Version, snapshot: cmp.Or(r.Read.Snapshot, c.findSnapshotBefore(r.Read.Start)), listedAt: r.ListedAt}
+	if r.Read.IsStale {
+		target.listedAt = min(r.ListedAt, c.findPublicationTime(r.Read.Snapshot))
+	}
+	return r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidableWithAHolder(r.Read) || c.mayHaveNoCopy(r.Read, target)
 }
 
 // mayBeShownEarly reports whether r may be the first answer that shows c, to which a recovery gave a later number.
@@ -160,15 +167,4 @@ func (c *checker) selectRangeRule(r read) string {
 		return ruleForgedAnswer
 	}
 	return ruleWrongRange
-}
-
-// countFaultyWorkers counts the workers with any fault during period, or with a loss of files between lossesFrom and its end.
-func (c *checker) countFaultyWorkers(period interval, lossesFrom time.Duration) int {
-	workers := map[string]bool{}
-	for _, f := range c.Faults {
-		if strings.HasPrefix(f.Target, roleWorker) && f.hindersReads() && (f.overlaps(period) || f.losesFiles() && f.overlaps(interval{lossesFrom, period.End})) {
-			workers[f.Target] = true
-		}
-	}
-	return len(workers)
 }

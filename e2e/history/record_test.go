@@ -252,6 +252,8 @@ type history struct {
 	SpaceScans                   []spaceScan
 	Transfers                    []transfer
 	FeedReads                    []feedRead
+	HolderListings               []holderListing
+	WholeCopies                  []wholeCopy
 	// StalledChanges describes each change that stayed pending for stallTimeout, without a fault or a download.
 	StalledChanges   []string
 	RemainingParts   []string

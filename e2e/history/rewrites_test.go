@@ -19,6 +19,12 @@ const (
 
 func enableRewrites(c *cluster) { c.hasRewrites = true }
 
+func (c *cluster) buildRewrite(slots slotRange, base uint64) *job {
+	j := c.buildPut(slots, base)
+	j.Chunks[0].PaddingBytes, j.Chunks[0].RepeatCount = rewritePaddingBytes, rewriteRepeatCount
+	return j
+}
+
 // runRewriter replaces every byte of one group, and often changes it again before its whole copies exist.
 func (c *cluster) runRewriter(ctx context.Context, random *rand.Rand) {
 	slots := slotRange{groupSlots, 2 * groupSlots}
@@ -27,8 +33,7 @@ func (c *cluster) runRewriter(ctx context.Context, random *rand.Rand) {
 		if listing.Failure != "" {
 			continue
 		}
-		j := c.buildPut(slots, listing.Snapshot)
-		j.Chunks[0].PaddingBytes, j.Chunks[0].RepeatCount = rewritePaddingBytes, rewriteRepeatCount
+		j := c.buildRewrite(slots, listing.Snapshot)
 		step := random.IntN(6)
 		if step > 0 {
 			j.Arguments += " --wait"

@@ -30,7 +30,7 @@ func (c *cluster) runSnapshotReader(ctx context.Context, random *rand.Rand) {
 func (c *checker) checkSnapshotReads() {
 	for _, r := range c.SnapshotReads {
 		if r.Read.Failure != "" {
-			c.checkRule(ruleLostSnapshot, c.mayLackSnapshot(r), "%+v", r)
+			c.checkRule(ruleLostSnapshot, c.mayLackSnapshot(r, "events", r.Read.Slots.From*slotKeys, r.Read.Slots.To*slotKeys), "%+v", r)
 			continue
 		}
 		for slot := r.Read.Slots.From; slot < r.Read.Slots.To; slot++ {
@@ -40,14 +40,14 @@ func (c *checker) checkSnapshotReads() {
 	}
 }
 
-func (c *checker) mayLackSnapshot(r snapshotRead) bool {
+func (c *checker) mayLackSnapshot(r snapshotRead, dataset string, fromKey, toKey int) bool {
 	switch {
-	case r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read):
+	case r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidableWithAHolder(r.Read):
 		return true
 	case r.Read.Failure == "snapshot_expired":
 		return r.Read.Snapshot > r.Requested+epochGap
 	case r.Read.Failure == "snapshot_behind":
-		return c.mayPreventRenewal(r.Read)
+		return c.mayPreventRenewal(r.Read.Gateway, interval{r.Read.Start - graceWindow, r.Read.End})
 	}
-	return c.mayHaveNoCopy(r.Read, r.ListedAt)
+	return !r.Read.IsListing && c.mayHaveNoCopy(r.Read, readTarget{dataset: dataset, fromKey: fromKey, toKey: toKey, snapshot: r.Requested, listedAt: r.ListedAt})
 }

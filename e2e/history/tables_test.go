@@ -109,7 +109,7 @@ func (c *cluster) readFilteredRows(random *rand.Rand, r *revisionRead, gateway *
 
 func (c *checker) checkRevisionReads() {
 	for _, r := range c.RevisionReads {
-		isExcused := r.Read.Failure != "" && c.mayLackSnapshot(snapshotRead{r.Read, r.Requested, r.ListedAt})
+		isExcused := r.Read.Failure != "" && c.mayLackSnapshot(snapshotRead{r.Read, r.Requested, r.ListedAt}, r.Dataset, 0, tableKeyCount)
 		c.checkRule(ruleMixedTables, r.HasSubmittedContent && r.Read.Failure == "" || isExcused, "%+v", r)
 	}
 }
