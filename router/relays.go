@@ -50,6 +50,7 @@ func (r *Router) listenAsRelay() (net.Listener, error) {
 func (r *Router) startRelays(ctx context.Context, credentials *pki.Credentials, listener net.Listener, tasks *sync.WaitGroup) error {
 	node := relay.Node{Credentials: credentials, GetSettings: func() settings.Settings { return r.selector.Snapshot().Settings() }}
 	r.dialer.Client, r.dialer.Site = relay.NewClient(ctx, node), r.config.Site
+	r.dialer.Client.OnDrain = r.pool.CloseWorker
 	if listener == nil {
 		return nil
 	}
@@ -69,6 +70,7 @@ func (r *Router) startRelays(ctx context.Context, credentials *pki.Credentials, 
 		}
 	}
 	r.dialer.Local = server
+	r.relayServer.Store(server)
 	r.logger.Info("relaying", "address", r.dialer.LocalAddress)
 	tasks.Go(func() {
 		config := httpserver.Config{
@@ -80,6 +82,14 @@ func (r *Router) startRelays(ctx context.Context, credentials *pki.Credentials, 
 		}
 	})
 	return nil
+}
+
+// DrainRelay precedes the end of Run. If the router is a relay, it returns once the reads
+// that other routers are running through it have ended, or ctx has.
+func (r *Router) DrainRelay(ctx context.Context) {
+	if server := r.relayServer.Load(); server != nil {
+		server.Drain(ctx)
+	}
 }
 
 // forwardDial dials for another gateway, or for a scheduler's probe.

@@ -26,6 +26,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/relay"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -87,7 +88,8 @@ type Router struct {
 	// dialer is complete before the first view that has a snapshot.
 	dialer workerdial.Dialer
 	// relays is the last list in a heartbeat, or nil.
-	relays atomic.Pointer[pb.RelayList]
+	relays      atomic.Pointer[pb.RelayList]
+	relayServer atomic.Pointer[relay.Server]
 	// failedDetours holds the names of the workers that no forwarder has just reached.
 	failedDetours sync.Map
 	// pathChecks maps a worker's name to its *pathCheck. stalledPaths holds the names whose own paths have failed one.

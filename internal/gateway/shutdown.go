@@ -29,7 +29,7 @@ func (s *server) getQueryTimeout() time.Duration {
 	return s.router.MaxQueryDuration() + writeGracePeriod
 }
 
-// drainQueries fails /readyz, and waits for Config.ShutdownDelay and for the queries that
+// drainQueries fails /readyz, and waits for Config.ShutdownDelay and for the queries and relayed reads that
 // are running now. New ones are answered meanwhile, because a load balancer reacts late.
 func (s *server) drainQueries(ctx context.Context) {
 	s.isDraining.Store(true)
@@ -38,6 +38,7 @@ func (s *server) drainQueries(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, max(s.getQueryTimeout(), s.config.ShutdownDelay))
 	defer cancel()
 	startedAt := time.Now()
+	s.router.DrainRelay(ctx)
 	for range ctxtime.Tick(ctx, drainPollInterval) {
 		if time.Since(startedAt) >= s.config.ShutdownDelay && s.drainCount.Load() == 0 {
 			return

@@ -15,7 +15,7 @@ import (
 )
 
 // StartForwarder announces to the connected gateways a relay that dials each Worker.Address, whatever the snapshot says.
-func (c *Cluster) StartForwarder() {
+func (c *Cluster) StartForwarder() *relay.Server {
 	const name, memoryLimit = "forwarder", 64 << 20
 	node := relay.Node{Credentials: c.identities.Issue(pki.RoleGateway, name), GetSettings: func() settings.Settings { return c.Snapshot().Settings() }}
 	server := relay.NewServer(relay.ServerConfig{Node: node, MemoryLimit: memoryLimit, Forward: func(ctx context.Context, workerName string) (net.Conn, error) {
@@ -29,4 +29,5 @@ func (c *Cluster) StartForwarder() {
 	for stream := range c.streams {
 		stream <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}}
 	}
+	return server
 }

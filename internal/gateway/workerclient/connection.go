@@ -210,11 +210,17 @@ func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
 // Abort closes the socket, which ends any blocked call.
 func (c *Connection) Abort() { _ = c.socket.Close() }
 
+// isRetired reports whether the connection passes through a relay that is about to stop.
+func (c *Connection) isRetired() bool {
+	relayed, isRelayed := c.plain.(interface{ IsRetired() bool })
+	return isRelayed && relayed.IsRetired()
+}
+
 // Release returns the connection to its pool if the exchange is complete, and
 // otherwise closes it.
 func (c *Connection) Release() {
 	isOpen := c.StopWatching()
-	isReusable := isOpen && c.codec != nil && c.codec.IsReusable() && c.socket.Buffered() == 0
+	isReusable := isOpen && !c.isRetired() && c.codec != nil && c.codec.IsReusable() && c.socket.Buffered() == 0
 	if c.bodySent != nil {
 		isReusable = isReusable && len(c.bodySent) > 0 && <-c.bodySent == nil
 	}

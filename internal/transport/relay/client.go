@@ -17,6 +17,9 @@ const idleTimeout = time.Minute
 
 // Client keeps one session to each relay in use. It is safe for concurrent use.
 type Client struct {
+	// OnDrain, if set before the first Connect, must close the idle connections to a worker, whose relay is about to stop.
+	OnDrain func(workerName string)
+
 	ctx  context.Context
 	node Node
 
@@ -31,8 +34,10 @@ type clientSession struct {
 	dialed  chan struct{}
 	session *yamux.Session
 	err     error
-	// usedAt is guarded by the client's mutex.
-	usedAt time.Time
+	// The client's mutex guards these. connections has the name of each one's worker.
+	usedAt      time.Time
+	connections map[*stream]string
+	isDraining  bool
 }
 
 // NewClient returns a client whose sessions end with ctx.
@@ -48,7 +53,7 @@ func (c *Client) Connect(ctx context.Context, relay *pb.Relay, workerName string
 		err = ctx.Err()
 	case <-entry.dialed:
 		if err = entry.err; err == nil {
-			connection, err = openStream(ctx, entry.session, appendText([]byte{byte(mode)}, workerName))
+			connection, err = c.openStream(ctx, entry, workerName, mode)
 		}
 	}
 	if err != nil {
@@ -57,13 +62,23 @@ func (c *Client) Connect(ctx context.Context, relay *pb.Relay, workerName string
 	return connection, nil
 }
 
+func (c *Client) openStream(ctx context.Context, entry *clientSession, workerName string, mode Mode) (net.Conn, error) {
+	opened, err := entry.session.OpenStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	connection := &stream{inner: opened}
+	c.trackConnection(entry, connection, workerName)
+	return startStream(ctx, connection, appendText([]byte{byte(mode)}, workerName))
+}
+
 func (c *Client) getSession(relay *pb.Relay) *clientSession {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	key := relayKey{relay.GetName(), relay.GetAddress()}
 	entry := c.sessions[key]
 	if entry == nil {
-		entry = &clientSession{dialed: make(chan struct{})}
+		entry = &clientSession{dialed: make(chan struct{}), connections: map[*stream]string{}}
 		c.sessions[key] = entry
 		go func() {
 			c.runSession(relay, entry)
@@ -78,12 +93,17 @@ func (c *Client) getSession(relay *pb.Relay) *clientSession {
 
 // runSession outlives the call that has started it, so that a caller with a short timeout succeeds at its next attempt.
 func (c *Client) runSession(relay *pb.Relay, entry *clientSession) {
-	entry.session, entry.err = c.node.dialSession(c.ctx, relay, callerProtocol, c.node.newSessionConfig(answerWindow, 0))
+	config := c.node.newSessionConfig(answerWindow, 0)
+	if c.OnDrain != nil {
+		config.MaxIncomingStreams = 1
+	}
+	entry.session, entry.err = c.node.dialSession(c.ctx, relay, callerProtocol, config)
 	close(entry.dialed)
 	if entry.err != nil {
 		return
 	}
 	defer entry.session.Close()
+	go c.answerDrain(entry)
 	for !c.node.Credentials.IsRevoked(relay.GetName()) && !c.isIdle(entry) {
 		select {
 		case <-c.ctx.Done():

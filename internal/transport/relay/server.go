@@ -48,6 +48,9 @@ type Server struct {
 
 	connectionCount, refusalCount, byteCount atomic.Int64
 
+	// gatewaySessions has a *yamux.Session key for each caller that is a gateway.
+	gatewaySessions sync.Map
+
 	mutex         sync.Mutex
 	tunnels       map[string]*serverTunnel
 	sessionCounts map[string]int
@@ -140,6 +143,10 @@ func (s *Server) serveCaller(ctx context.Context, secured *tls.Conn, caller pki.
 	session, err := yamux.Server(sessionConn{secured}, s.config.newSessionConfig(requestWindow, limit.streamCount), reserveStream)
 	if err != nil {
 		return
+	}
+	if caller.Role == pki.RoleGateway {
+		s.gatewaySessions.Store(session, nil)
+		defer s.gatewaySessions.Delete(session)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

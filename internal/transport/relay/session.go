@@ -109,14 +109,6 @@ func (c sessionConn) Write(frame []byte) (int, error) {
 // Close omits the TLS alert, whose write blocks on a failed link.
 func (c sessionConn) Close() error { return c.NetConn().Close() }
 
-func openStream(ctx context.Context, session *yamux.Session, request []byte) (net.Conn, error) {
-	opened, err := session.OpenStream(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return startStream(ctx, &stream{inner: opened}, request)
-}
-
 // startStream sends request, and returns the stream once the other end has accepted it.
 func startStream(ctx context.Context, connection *stream, request []byte) (net.Conn, error) {
 	stopWatching := context.AfterFunc(ctx, func() { _ = connection.Close() })

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
@@ -17,7 +18,8 @@ var expiredDeadline = time.Unix(1, 0)
 type stream struct {
 	inner *yamux.Stream
 	// onClose, if not nil, runs once inner has ended after Close.
-	onClose func()
+	onClose   func()
+	isRetired atomic.Bool
 
 	mutex        sync.Mutex
 	readDeadline time.Time

@@ -55,7 +55,9 @@ func TestWindowGrowsOnALongLink(t *testing.T) {
 					_, err = accepted.Write(block)
 				}
 			}()
-			connection, err := openStream(t.Context(), reader, nil)
+			opened, err := reader.OpenStream(t.Context())
+			require.NoError(t, err)
+			connection, err := startStream(t.Context(), &stream{inner: opened}, nil)
 			require.NoError(t, err)
 			startedAt := time.Now()
 			require.NoError(t, connection.SetReadDeadline(startedAt.Add(time.Minute)))

@@ -120,6 +120,8 @@ func (d *Dialer) getDistance(through *pb.Relay) int {
 	switch {
 	case d.isLocal(through):
 		return 0
+	case d.Client.IsDraining(through):
+		return 3
 	case through.GetSite() == d.Site:
 		return 1
 	}

@@ -39,3 +39,20 @@ func TestForwardedConnectionEndsWithItsLink(t *testing.T) {
 		})
 	}
 }
+
+// The host of a computing engine sends no data, but answers the keepalive probes.
+func TestForwardedConnectionOutlastsASilentWorker(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	connection, err := new(Dialer).DialForCaller(t.Context(), Target{Address: listener.Addr().String()})
+	require.NoError(t, err)
+	defer connection.Close()
+	worker, err := listener.Accept()
+	require.NoError(t, err)
+	defer worker.Close()
+	time.AfterFunc(forwardedLinkTimeout*3/2, func() { _, _ = worker.Write([]byte("answer")) })
+	_, err = connection.Read(make([]byte, 1))
+	require.NoError(t, err)
+}
