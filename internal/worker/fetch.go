@@ -57,6 +57,7 @@ func (w *worker) Fetch(request workercore.FetchRequest) {
 			}
 			t.sources.isCurrent.Store(false)
 			t.sources.holderLookups.Clear()
+			go w.fetcher.refreshPartHolders(ctx, request.Copy.Version)
 			w.metrics.fetchFailures.WithLabelValues(source).Inc()
 			if ctx.Err() == nil && result.Fault != workercore.FaultNoPeer {
 				w.fetchLog.Do(func() { w.logger.Warn("download failed", "version", request.Version, "source", source, "error", err) })

@@ -25,6 +25,9 @@ type holderLookup struct {
 }
 
 func (f *fetcher) findHolders(ctx context.Context, cache *sourceCache, version uint64) (holders *pb.GetChunkSourcesResponse, err error) {
+	if known, _ := f.partHolders.getHolders(version); known != nil {
+		return known, nil
+	}
 	entry, _ := cache.holderLookups.LoadOrStore(version, &holderLookup{})
 	lookup := entry.(*holderLookup)
 	lookup.mutex.Lock()

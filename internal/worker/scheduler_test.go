@@ -45,7 +45,9 @@ type scriptedScheduler struct {
 	orders       map[uint64]*pb.DownloadOrder
 	presignedURL string
 	sourcesError error
-	replicaFloor uint32
+	// refusesLookups fails every GetChunkSources.
+	refusesLookups bool
+	replicaFloor   uint32
 	// quarantinedName is a worker that GetChunkSources lists as quarantined.
 	quarantinedName string
 	// isRegistrationBlocked withholds assignments, but not heartbeats.
@@ -171,6 +173,9 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 func (s *scriptedScheduler) GetChunkSources(_ context.Context, request *pb.GetChunkSourcesRequest) (*pb.GetChunkSourcesResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.refusesLookups {
+		return nil, connect.Errorf(connect.CodeUnavailable, "the scheduler is recovering")
+	}
 	if s.sourcesError != nil && !request.PeersOnly {
 		return nil, s.sourcesError
 	}

@@ -41,6 +41,7 @@ type fetcher struct {
 	name          string
 	schedulers    *controlstream.Client
 	origin, peers *origin.Client
+	partHolders   partHolders
 }
 
 // sourceCache holds the URLs and the holders of one version.

@@ -14,9 +14,10 @@ import (
 
 // getJoinReason lets a join yield to corrections and repairs in a small fleet, of which its downloads and
 // uploads would occupy a large share. Elsewhere it precedes repairs, because parts multiply the risk of an outage.
+// It never yields in a fleet with an engine, where queries and the next correction wait for it.
 func (t *taskTable) getJoinReason(version placement.Version) pb.Reason {
 	const maxFleetShare = 1.0 / 8
-	if float64(2*version.Floor()) > maxFleetShare*float64(len(t.fleet.Nodes)) {
+	if !t.State.HasEngines() && float64(2*version.Floor()) > maxFleetShare*float64(len(t.fleet.Nodes)) {
 		return priority.LargeChange
 	}
 	return priority.SmallChange

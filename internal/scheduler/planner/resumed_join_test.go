@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -35,4 +36,21 @@ func TestJoinOfAReplacedVersionResumesOnlyIfAQueryNeedsIt(t *testing.T) {
 	h.SetSetting("pause_downloads", "false")
 	h.runCycles(60)
 	assert.NoError(t, h.planner.CheckSettled())
+}
+
+func TestJoinForEnginesYieldsToNoLaterCorrection(t *testing.T) {
+	h, version := newEngineHarness(t)
+	// At this floor, the harness's fleet counts as small.
+	h.SetFloor(4)
+	formerJoiners := listWorkers(version, placement.Assigned)
+	var reason pb.Reason
+	h.runUntil(20, func() bool {
+		for replica := range version.Replicas() {
+			if !slices.Contains(formerJoiners, replica.Worker()) {
+				reason = replica.Reason()
+			}
+		}
+		return reason != pb.Reason_REASON_UNSPECIFIED
+	})
+	assert.Equal(t, pb.Reason_REASON_CHANGE, reason)
 }
