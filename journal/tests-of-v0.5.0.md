@@ -35,7 +35,6 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 
 - `TestDownloadFromAPeerKeepsBothBudgets` keeps the origin running, and `TestEmptySchedulersDoNotPassForTheLostCluster` waits for the download. Expected failures show both bugs.
 - The shortened `f2-laggards` skips its bound as not enforced, and counts no parts. The open-loop speed rules are only logged under load. The simulator has no detours.
-- The history excuses `stale_snapshot` during any scheduler fault, and a failed read by faults of workers that are no holders, except for reads of a version.
 
 ## Unexplained failures
 
@@ -47,5 +46,4 @@ At a load average of about 250, `TestHistoryOfPartsKeepsPromises` failed once wi
 - The documented layout keeps `cluster-id` on the disk whose loss it should reveal.
 - Bases of a history that a restore of v0.1.0 or v0.2.0 lost are accepted after the upgrade (seen once).
 - A forced fill may delete equal bytes that are held under lost version IDs. `revokeInvitedNames` may revoke a name that another operator has enrolled again.
-- A forwarder closes a detour after 8 s of silence, also under a computing engine. A relay's SIGTERM does not wait for its reads.
 - Chunks of floor 1 kept moving between sites under steady reads (seen once).
