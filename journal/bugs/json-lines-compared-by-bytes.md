@@ -6,7 +6,7 @@
 
 **Cause.** The catalog has no row count, and JSON Lines has no footer.
 
-**Fix.** Before the decision, and for a dry run, the leader counts the rows of both objects, and of a ZIP chunk's JSON Lines tables. Above 4 MiB it takes 64 ranges of 64 KiB, and bounds the count by four standard errors. Unless the lower bound of the new rows is half the upper bound of the old ones, it reads both objects whole. So every refusal rests on exact counts.
+**Fix.** Before the decision, and for a dry run, the leader counts the rows of both objects, and of a ZIP chunk's JSON Lines tables. Above 4 MiB it takes 64 ranges of 64 KiB, and bounds the count by four standard errors. Unless the lower bound of the new rows is half the upper bound of the old ones, it reads both objects whole. So every refusal rests on exact counts. Like a hash, an overdue count also starts on the other schedulers, so that the leader's slow link holds no correction.
 
 **Rejected.** Reading both objects always: a patch of a 500 MB chunk would cost the leader 1 GB. A stored count: no published chunk has one.
 
@@ -14,4 +14,4 @@
 
 **Cost.** 8 MiB in 128 requests for a correction, beside the downloads, and 4 MiB more before the upload of a put. If the lengths of the rows vary widely, the leader reads both objects. A correction waits while no scheduler reaches the origin, and fails after 30 cycles in which only the replaced object gets no answer.
 
-**Tests.** `TestShrinkGuardComparesTheRowsOfJSONLines`, `TestImportComparesTheRowsOfSmallAndLargeJSONLines`, `TestPutComparesTheRowsOfJSONLinesAndOfJSONTables`, `TestEachLeaderComparesJSONRowsBeforeTheDecision`, `TestBoundsOfASampleEncloseTheRowCount`.
+**Tests.** `TestShrinkGuardComparesTheRowsOfJSONLines`, `TestImportComparesTheRowsOfSmallAndLargeJSONLines`, `TestPutComparesTheRowsOfJSONLinesAndOfJSONTables`, `TestEachLeaderComparesJSONRowsBeforeTheDecision`, `TestPeerCountsRowsThatReachTheLeaderSlowly`, `TestBoundsOfASampleEncloseTheRowCount`.

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/hedge"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
 // This file keeps one scheduler's slow link to the origin from delaying changes.
@@ -38,14 +40,30 @@ func (c *Checker) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.Obje
 	request := &pb.HashObjectRequest{
 		Object: check.Spec, KeyField: check.KeyField, NeedsRows: check.NeedsRows, Published: check.IsPublished,
 	}
+	report := readWithPeers(c.process.Context, c, check.Spec, check.Spec.GetSize(), func(ctx context.Context) (_ *pb.ObjectReport, hasFailed bool) {
+		report := c.checkObject(ctx, check)
+		return report, report.GetState() == catalog.ObjectUnchecked
+	}, func(ctx context.Context, peer api.PeerServiceClient) (*pb.ObjectReport, error) {
+		return peer.HashObject(ctx, request)
+	})
+	report = cmp.Or(report, &pb.ObjectReport{State: catalog.ObjectUnchecked})
+	report.Version, report.Sha256Valid = check.Version, report.GetState() == catalog.ObjectVerified
+	return report
+}
+
+// readWithPeers repeats an overdue read of byteCount bytes of object on each other scheduler in turn. If
+// none succeeds, it returns the result of readLocally, or the zero value if ctx has ended before that.
+func readWithPeers[Result any](ctx context.Context, c *Checker, object *pb.ChunkSpec, byteCount int64,
+	readLocally func(context.Context) (_ Result, hasFailed bool), askPeer func(context.Context, api.PeerServiceClient) (Result, error),
+) (result Result) {
 	names, addresses := c.process.MemberNames, c.process.Node.GetAdvertisedAddresses()
-	delay := minCheckHedgeDelay + time.Duration(check.Spec.GetSize()/expectedCheckBytesPerSecond)*time.Second
+	delay := minCheckHedgeDelay + time.Duration(byteCount/expectedCheckBytesPerSecond)*time.Second
 	firstOffset := 0
 	if preference := c.hashingPeer.Load(); preference != nil && time.Now().Before(preference.expiresAt) {
 		firstOffset = preference.offset
 	}
-	ownReport := &pb.ObjectReport{State: catalog.ObjectUnchecked}
-	report, _ := hedge.Race(c.process.Context, len(names), delay, func(ctx context.Context, attempt int, _ func()) (_ *pb.ObjectReport, err error) {
+	var ownResult atomic.Pointer[Result]
+	result, err := hedge.Race(ctx, len(names), delay, func(ctx context.Context, attempt int, _ func()) (_ Result, err error) {
 		offset := (firstOffset + attempt) % len(names)
 		defer func() {
 			if attempt > 0 && err == nil && ctx.Err() == nil {
@@ -54,21 +72,23 @@ func (c *Checker) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.Obje
 		}()
 		if offset > 0 {
 			// The peer's result cancels or omits the own check, whose failure would start this probe.
-			c.ObserveOriginFailure(&pb.ProbeOriginRequest{Object: check.Spec})
+			c.ObserveOriginFailure(&pb.ProbeOriginRequest{Object: object})
 			index := (slices.Index(names, c.process.Name) + offset) % len(names)
-			return c.peers.NewPeerService(ctx, names[index], addresses[index]).HashObject(ctx, request)
+			return askPeer(ctx, c.peers.NewPeerService(ctx, names[index], addresses[index]))
 		}
 		startedAt := time.Now()
-		ownReport = c.checkObject(ctx, check)
-		if ownReport.GetState() == catalog.ObjectUnchecked && time.Since(startedAt) > c.process.GetTimeout() {
+		own, hasFailed := readLocally(ctx)
+		ownResult.Store(&own)
+		if hasFailed && time.Since(startedAt) > c.process.GetTimeout() {
 			// Unlike a prompt refusal, a late failure suggests a lossy link.
-			return nil, errors.New(ownReport.GetError())
+			return own, errors.New("the origin has failed late")
 		}
-		return ownReport, nil
+		return own, nil
 	}, nil)
-	report = cmp.Or(report, ownReport)
-	report.Version, report.Sha256Valid = check.Version, report.GetState() == catalog.ObjectVerified
-	return report
+	if own := ownResult.Load(); err != nil && own != nil {
+		return *own
+	}
+	return result
 }
 
 // HashObject needs no limit of its own, because each call holds one of the caller's slots.

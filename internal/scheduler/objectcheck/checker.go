@@ -22,7 +22,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// Checker implements schedulercore.Output.CheckObject, and HashObject, HashRange and ProbeOrigin of PeerService.
+// Checker implements schedulercore.Output.CheckObject, and HashObject, HashRange, CountRows and ProbeOrigin of PeerService.
 type Checker struct {
 	process           *process.Process
 	driver            *driver.Driver

@@ -1,7 +1,9 @@
 package objectcheck
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -12,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
 // This file compares the rows of JSON Lines chunks and tables. Their bytes have passed the same
@@ -108,17 +111,47 @@ func (r jsonRowComparison) countRows(ctx context.Context, chunk *pb.ChunkSpec, a
 	if chunk.GetFormat() != format.JSONLines && chunk.GetFormat() != format.Zip {
 		return nil, nil, nil
 	}
-	object, err := r.checker.openObject(ctx, chunk)
+	type outcome struct {
+		counts *pb.CountRowsResponse
+		err    error
+	}
+	request, byteCount := &pb.CountRowsRequest{Object: chunk, AllowsSample: allowsSample}, chunk.GetSize()
+	if allowsSample {
+		byteCount = 0
+	}
+	result := readWithPeers(ctx, r.checker, chunk, byteCount, func(ctx context.Context) (_ outcome, hasFailed bool) {
+		counts, err := r.checker.countRows(ctx, request, r.progress)
+		return outcome{counts, err}, err != nil
+	}, func(ctx context.Context, peer api.PeerServiceClient) (outcome, error) {
+		counts, err := peer.CountRows(ctx, request)
+		return outcome{counts, err}, err
+	})
+	if result.counts == nil {
+		return nil, nil, cmp.Or(result.err, ctx.Err(), errors.New("no scheduler has counted the rows"))
+	}
+	return result.counts.GetMinCounts(), result.counts.GetMaxCounts(), nil
+}
+
+// CountRows needs no limit of its own, because each call belongs to one of the caller's checks.
+func (c *Checker) CountRows(ctx context.Context, request *pb.CountRowsRequest) (*pb.CountRowsResponse, error) {
+	return c.countRows(ctx, request, nil)
+}
+
+func (c *Checker) countRows(ctx context.Context, request *pb.CountRowsRequest, progress io.Writer) (*pb.CountRowsResponse, error) {
+	object, err := c.openObject(ctx, request.GetObject())
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	object.Progress = r.progress
-	counts, err := format.CountJSONRows(io.NewSectionReader(object, 0, object.Size), chunk.GetFormat(), allowsSample)
-	lower, upper = map[string]int64{}, map[string]int64{}
+	object.Progress = progress
+	counts, err := format.CountJSONRows(io.NewSectionReader(object, 0, object.Size), request.GetObject().GetFormat(), request.GetAllowsSample())
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.CountRowsResponse{MinCounts: map[string]int64{}, MaxCounts: map[string]int64{}}
 	for fileName, bounds := range counts {
-		lower[fileName], upper[fileName] = bounds.Min, bounds.Max
+		response.MinCounts[fileName], response.MaxCounts[fileName] = bounds.Min, bounds.Max
 	}
-	return lower, upper, err
+	return response, nil
 }
 
 func readConcurrently(ctx context.Context, count int, read func(ctx context.Context, index int) error) error {

@@ -4334,6 +4334,111 @@ func (x *HashObjectRequest) GetPublished() bool {
 	return false
 }
 
+type CountRowsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Object        *ChunkSpec             `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	AllowsSample  bool                   `protobuf:"varint,2,opt,name=allows_sample,json=allowsSample,proto3" json:"allows_sample,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountRowsRequest) Reset() {
+	*x = CountRowsRequest{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountRowsRequest) ProtoMessage() {}
+
+func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountRowsRequest.ProtoReflect.Descriptor instead.
+func (*CountRowsRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *CountRowsRequest) GetObject() *ChunkSpec {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *CountRowsRequest) GetAllowsSample() bool {
+	if x != nil {
+		return x.AllowsSample
+	}
+	return false
+}
+
+type CountRowsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bounds of the rows of each NAME.jsonl. A JSON Lines chunk has an empty NAME.
+	MinCounts     map[string]int64 `protobuf:"bytes,1,rep,name=min_counts,json=minCounts,proto3" json:"min_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	MaxCounts     map[string]int64 `protobuf:"bytes,2,rep,name=max_counts,json=maxCounts,proto3" json:"max_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountRowsResponse) Reset() {
+	*x = CountRowsResponse{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountRowsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountRowsResponse) ProtoMessage() {}
+
+func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountRowsResponse.ProtoReflect.Descriptor instead.
+func (*CountRowsResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *CountRowsResponse) GetMinCounts() map[string]int64 {
+	if x != nil {
+		return x.MinCounts
+	}
+	return nil
+}
+
+func (x *CountRowsResponse) GetMaxCounts() map[string]int64 {
+	if x != nil {
+		return x.MaxCounts
+	}
+	return nil
+}
+
 type HashRangeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object *ChunkSpec             `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -4346,7 +4451,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4463,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4476,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -4405,7 +4510,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4522,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4535,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -4456,7 +4561,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4468,7 +4573,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4481,7 +4586,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -4527,7 +4632,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +4644,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +4657,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -4933,7 +5038,21 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\x04 \x01(\bR\tneedsRows\x12\x1c\n" +
-	"\tpublished\x18\x05 \x01(\bR\tpublishedJ\x04\b\x03\x10\x04\"t\n" +
+	"\tpublished\x18\x05 \x01(\bR\tpublishedJ\x04\b\x03\x10\x04\"i\n" +
+	"\x10CountRowsRequest\x120\n" +
+	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\x12#\n" +
+	"\rallows_sample\x18\x02 \x01(\bR\fallowsSample\"\xaf\x02\n" +
+	"\x11CountRowsResponse\x12N\n" +
+	"\n" +
+	"min_counts\x18\x01 \x03(\v2/.chunksched.v1.CountRowsResponse.MinCountsEntryR\tminCounts\x12N\n" +
+	"\n" +
+	"max_counts\x18\x02 \x03(\v2/.chunksched.v1.CountRowsResponse.MaxCountsEntryR\tmaxCounts\x1a<\n" +
+	"\x0eMinCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a<\n" +
+	"\x0eMaxCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"t\n" +
 	"\x10HashRangeRequest\x120\n" +
 	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -4962,12 +5081,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
 	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12W\n" +
-	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xb1\x03\n" +
+	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\x81\x04\n" +
 	"\vPeerService\x12S\n" +
 	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponse\x12T\n" +
 	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponse\x12K\n" +
 	"\n" +
 	"HashObject\x12 .chunksched.v1.HashObjectRequest\x1a\x1b.chunksched.v1.ObjectReport\x12N\n" +
+	"\tCountRows\x12\x1f.chunksched.v1.CountRowsRequest\x1a .chunksched.v1.CountRowsResponse\x12N\n" +
 	"\tHashRange\x12\x1f.chunksched.v1.HashRangeRequest\x1a .chunksched.v1.HashRangeResponse\x12Z\n" +
 	"\rInspectWorker\x12#.chunksched.v1.InspectWorkerRequest\x1a$.chunksched.v1.InspectWorkerResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
@@ -4984,7 +5104,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -5034,38 +5154,42 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*ProbeOriginRequest)(nil),      // 45: chunksched.v1.ProbeOriginRequest
 	(*ProbeOriginResponse)(nil),     // 46: chunksched.v1.ProbeOriginResponse
 	(*HashObjectRequest)(nil),       // 47: chunksched.v1.HashObjectRequest
-	(*HashRangeRequest)(nil),        // 48: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),       // 49: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),    // 50: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 51: chunksched.v1.InspectWorkerResponse
-	nil,                             // 52: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 53: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 54: chunksched.v1.Settings
-	(*WorkerContact)(nil),           // 55: chunksched.v1.WorkerContact
-	(*RelayList)(nil),               // 56: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),            // 57: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 58: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 59: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 60: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 61: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 62: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 63: google.protobuf.Duration
-	(*Dataset)(nil),                 // 64: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 65: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 66: chunksched.v1.Liveness
-	(*Relay)(nil),                   // 67: chunksched.v1.Relay
-	(ObjectState)(0),                // 68: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 69: chunksched.v1.AcceptSchema
+	(*CountRowsRequest)(nil),        // 48: chunksched.v1.CountRowsRequest
+	(*CountRowsResponse)(nil),       // 49: chunksched.v1.CountRowsResponse
+	(*HashRangeRequest)(nil),        // 50: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),       // 51: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),    // 52: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 53: chunksched.v1.InspectWorkerResponse
+	nil,                             // 54: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 55: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	nil,                             // 56: chunksched.v1.CountRowsResponse.MinCountsEntry
+	nil,                             // 57: chunksched.v1.CountRowsResponse.MaxCountsEntry
+	(*Settings)(nil),                // 58: chunksched.v1.Settings
+	(*WorkerContact)(nil),           // 59: chunksched.v1.WorkerContact
+	(*RelayList)(nil),               // 60: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),            // 61: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 62: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 63: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 64: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 65: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 66: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 67: google.protobuf.Duration
+	(*Dataset)(nil),                 // 68: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 69: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 70: chunksched.v1.Liveness
+	(*Relay)(nil),                   // 71: chunksched.v1.Relay
+	(ObjectState)(0),                // 72: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 73: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	4,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
 	3,  // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	54, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	55, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	58, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	59, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
 	6,  // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
 	3,  // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
 	9,  // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	56, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	60, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
 	9,  // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,  // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	18, // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
@@ -5075,17 +5199,17 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	13, // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	7,  // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	15, // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	57, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	54, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	58, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	61, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	58, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	62, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	16, // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	59, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	60, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	63, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	64, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
 	37, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	24, // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	17, // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
 	3,  // 26: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	61, // 27: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	65, // 27: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	20, // 28: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	21, // 29: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	22, // 30: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
@@ -5093,7 +5217,7 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	10, // 32: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
 	0,  // 33: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 34: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	62, // 35: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	66, // 35: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
 	37, // 36: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	27, // 37: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	16, // 38: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
@@ -5108,59 +5232,64 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	30, // 47: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
 	31, // 48: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
 	34, // 49: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	63, // 50: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	67, // 50: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	19, // 51: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	19, // 52: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	19, // 53: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
 	19, // 54: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	54, // 55: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	64, // 56: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	58, // 55: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	68, // 56: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
 	37, // 57: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
 	38, // 58: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	36, // 59: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	65, // 60: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	66, // 61: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	67, // 62: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	65, // 63: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	69, // 60: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	70, // 61: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	71, // 62: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	69, // 63: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
 	43, // 64: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
 	18, // 65: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
 	33, // 66: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
 	40, // 67: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	68, // 68: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	65, // 69: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	69, // 70: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	52, // 71: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	53, // 72: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	72, // 68: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	69, // 69: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	73, // 70: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	54, // 71: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	55, // 72: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
 	42, // 73: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	59, // 74: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	59, // 75: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	59, // 76: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27, // 77: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	67, // 78: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	67, // 79: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11, // 80: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28, // 81: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23, // 82: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25, // 83: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	39, // 84: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	45, // 85: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	47, // 86: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	48, // 87: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	50, // 88: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12, // 89: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29, // 90: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24, // 91: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26, // 92: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	44, // 93: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	46, // 94: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	40, // 95: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	49, // 96: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	51, // 97: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	89, // [89:98] is the sub-list for method output_type
-	80, // [80:89] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	63, // 74: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	63, // 75: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	63, // 76: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	56, // 77: chunksched.v1.CountRowsResponse.min_counts:type_name -> chunksched.v1.CountRowsResponse.MinCountsEntry
+	57, // 78: chunksched.v1.CountRowsResponse.max_counts:type_name -> chunksched.v1.CountRowsResponse.MaxCountsEntry
+	63, // 79: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27, // 80: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	71, // 81: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	71, // 82: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11, // 83: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28, // 84: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23, // 85: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25, // 86: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	39, // 87: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	45, // 88: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	47, // 89: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	48, // 90: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	50, // 91: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	52, // 92: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12, // 93: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29, // 94: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24, // 95: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26, // 96: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	44, // 97: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	46, // 98: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	40, // 99: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	49, // 100: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	51, // 101: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	53, // 102: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	93, // [93:103] is the sub-list for method output_type
+	83, // [83:93] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -5203,7 +5332,7 @@ func file_chunksched_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -41,6 +41,8 @@ const (
 	PeerServiceProbeOriginProcedure = "/chunksched.v1.PeerService/ProbeOrigin"
 	// PeerServiceHashObjectProcedure is the procedure name of the PeerService's HashObject RPC.
 	PeerServiceHashObjectProcedure = "/chunksched.v1.PeerService/HashObject"
+	// PeerServiceCountRowsProcedure is the procedure name of the PeerService's CountRows RPC.
+	PeerServiceCountRowsProcedure = "/chunksched.v1.PeerService/CountRows"
 	// PeerServiceHashRangeProcedure is the procedure name of the PeerService's HashRange RPC.
 	PeerServiceHashRangeProcedure = "/chunksched.v1.PeerService/HashRange"
 	// PeerServiceInspectWorkerProcedure is the procedure name of the PeerService's InspectWorker RPC.
@@ -351,6 +353,13 @@ var (
 			Procedure:  PeerServiceHashObjectProcedure,
 		}
 	})
+	peerServiceCountRowsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("PeerService").Methods().ByName("CountRows"),
+			Procedure:  PeerServiceCountRowsProcedure,
+		}
+	})
 	peerServiceHashRangeSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -374,6 +383,8 @@ type PeerServiceClient interface {
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
 	// HashObject checks an object that reaches the caller slowly. It fails unless it reads all bytes.
 	HashObject(context.Context, *v1.HashObjectRequest) (*v1.ObjectReport, error)
+	// CountRows counts the JSON rows of an object that reaches the caller slowly.
+	CountRows(context.Context, *v1.CountRowsRequest) (*v1.CountRowsResponse, error)
 	// HashRange hashes a share of an object that the caller checks.
 	HashRange(context.Context, *v1.HashRangeRequest) (*v1.HashRangeResponse, error)
 	// InspectWorker succeeds if this scheduler reaches a worker, and verifies its copies.
@@ -393,6 +404,8 @@ type PeerServiceHandler interface {
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
 	// HashObject checks an object that reaches the caller slowly. It fails unless it reads all bytes.
 	HashObject(context.Context, *v1.HashObjectRequest) (*v1.ObjectReport, error)
+	// CountRows counts the JSON rows of an object that reaches the caller slowly.
+	CountRows(context.Context, *v1.CountRowsRequest) (*v1.CountRowsResponse, error)
 	// HashRange hashes a share of an object that the caller checks.
 	HashRange(context.Context, *v1.HashRangeRequest) (*v1.HashRangeResponse, error)
 	// InspectWorker succeeds if this scheduler reaches a worker, and verifies its copies.
@@ -407,6 +420,7 @@ func RegisterPeerServiceHandler(server *connect.Server, svc PeerServiceHandler) 
 		connect.Method{Spec: peerServiceForwardReportsSpec(), Handler: adapter.forwardReports},
 		connect.Method{Spec: peerServiceProbeOriginSpec(), Handler: adapter.probeOrigin},
 		connect.Method{Spec: peerServiceHashObjectSpec(), Handler: adapter.hashObject},
+		connect.Method{Spec: peerServiceCountRowsSpec(), Handler: adapter.countRows},
 		connect.Method{Spec: peerServiceHashRangeSpec(), Handler: adapter.hashRange},
 		connect.Method{Spec: peerServiceInspectWorkerSpec(), Handler: adapter.inspectWorker},
 	)
@@ -425,6 +439,10 @@ func (UnimplementedPeerServiceHandler) ProbeOrigin(context.Context, *v1.ProbeOri
 
 func (UnimplementedPeerServiceHandler) HashObject(context.Context, *v1.HashObjectRequest) (*v1.ObjectReport, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.HashObject is not implemented")
+}
+
+func (UnimplementedPeerServiceHandler) CountRows(context.Context, *v1.CountRowsRequest) (*v1.CountRowsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.CountRows is not implemented")
 }
 
 func (UnimplementedPeerServiceHandler) HashRange(context.Context, *v1.HashRangeRequest) (*v1.HashRangeResponse, error) {
@@ -458,6 +476,14 @@ func (c *peerServiceClient) ProbeOrigin(ctx context.Context, req *v1.ProbeOrigin
 func (c *peerServiceClient) HashObject(ctx context.Context, req *v1.HashObjectRequest) (*v1.ObjectReport, error) {
 	var res v1.ObjectReport
 	if err := c.client.CallUnary(ctx, peerServiceHashObjectSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *peerServiceClient) CountRows(ctx context.Context, req *v1.CountRowsRequest) (*v1.CountRowsResponse, error) {
+	var res v1.CountRowsResponse
+	if err := c.client.CallUnary(ctx, peerServiceCountRowsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -511,6 +537,18 @@ func (h peerServiceHandler) hashObject(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.HashObject(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h peerServiceHandler) countRows(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CountRowsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CountRows(ctx, &req)
 	if err != nil {
 		return err
 	}
