@@ -121,6 +121,9 @@ func (e *exchange) openScanSource(ctx context.Context, chunk *router.Chunk) (sca
 		return scan.Source{File: file, IsParquet: true}, nil
 	case chunk.Format == format.Zip:
 		table, err := e.findTable(ctx, chunk, e.parameters.Get(tableParameter))
+		if err == nil {
+			err = e.verifyTable(ctx, chunk, table)
+		}
 		return scan.Source{File: table.Open(file), IsParquet: table.Format == format.Parquet}, err
 	}
 	return scan.Source{File: file, OpenRows: func(ctx context.Context, from, to int64) (io.ReadCloser, error) {

@@ -51,6 +51,7 @@ type server struct {
 	querySlots     *httpserver.ClientLimit
 	memory         memorybudget.Budget
 	directories    *directoryCache
+	verifiedTables *verifiedTableSet
 	schemas        *schemaCache
 	schemaReads    schemaReadLocks
 	followers      *followers
@@ -67,7 +68,7 @@ type server struct {
 }
 
 func newServer(config Config, chunkRouter *router.Router, gate *admission.Gate, registry prometheus.Registerer) *server {
-	s := &server{config: config, router: chunkRouter, gate: gate, directories: newDirectoryCache(), failureLog: rate.Sometimes{Interval: time.Second}}
+	s := &server{config: config, router: chunkRouter, gate: gate, directories: newDirectoryCache(), verifiedTables: newVerifiedTableSet(), failureLog: rate.Sometimes{Interval: time.Second}}
 	s.schemas, s.followers, s.scanProcessors = newSchemaCache(), newFollowers(chunkRouter), scan.NewProcessors(runtime.GOMAXPROCS(0))
 	s.proxyLog.Interval = time.Minute
 	s.querySlots = httpserver.NewClientLimit(config.MaxConcurrentQueries)

@@ -21,6 +21,44 @@ func newDirectoryCache() *directoryCache {
 	return cache
 }
 
+// maxVerifiedTableSize is the largest table that a gateway reads whole before it serves any of it, which takes
+// about as long as one range. For a larger one, a selective query could not afford that.
+const maxVerifiedTableSize = 1 << 20
+
+type tableIdentity struct {
+	root   [32]byte
+	offset int64
+}
+
+// verifiedTableSet holds the tables that match their checksums.
+type verifiedTableSet = lru.Cache[tableIdentity, struct{}]
+
+func newVerifiedTableSet() *verifiedTableSet {
+	set, _ := lru.New[tableIdentity, struct{}](maxCachedDirectories) // The size is positive.
+	return set
+}
+
+// verifyTable repeats a check that v0.4.0 did not make at the publication. It is safe for concurrent use.
+func (e *exchange) verifyTable(ctx context.Context, chunk *router.Chunk, table format.Table) error {
+	identity := tableIdentity{chunk.Root, table.Offset}
+	if table.Checksum == 0 || table.Size == 0 || table.Size > maxVerifiedTableSize {
+		return nil
+	}
+	if _, isVerified := e.server.verifiedTables.Get(identity); isVerified {
+		return nil
+	}
+	content, err := e.query.OpenBytes(ctx, chunk, table.Offset, table.Size)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	if err := table.VerifyChecksum(content); err != nil {
+		return err
+	}
+	e.server.verifiedTables.Add(identity, struct{}{})
+	return nil
+}
+
 // listTables reads the directory of a ZIP chunk from a worker, unless it is cached. It is safe for concurrent use.
 func (e *exchange) listTables(ctx context.Context, chunk *router.Chunk) ([]format.Table, error) {
 	if tables, isCached := e.server.directories.Get(chunk.Root); isCached {

@@ -70,6 +70,9 @@ func serveVersion(e *exchange) error {
 	if err := e.admitRead(admission.ClassifySize(length), chunk.Version); err != nil {
 		return err
 	}
+	if err := e.verifyTable(e.request.Context(), chunk, file); err != nil {
+		return err
+	}
 	reader, err := e.query.OpenBytes(e.request.Context(), chunk, file.Offset+offset, length)
 	if err != nil {
 		return err

@@ -10,6 +10,6 @@
 
 **Cost.** A correction that adopts a neighbor's type needs `--allow-schema-change`. The rule holds while an upgraded scheduler leads.
 
-**Failed attempt.** NULL matched any type, and the nearest chunks with a type decided for it. Another tester then published INT64 beside DOUBLE through one chunk of nulls, and filters on that column failed. DuckDB, pyarrow and polars also fail on a range whose first file has the type NULL, which no change of the guard or the scan prevents. So such a column is refused again.
+**Failed attempt.** NULL matched any type, and the nearest chunks with a type decided for it. Another tester then published INT64 beside DOUBLE through one chunk of nulls, and filters on that column failed. DuckDB, pyarrow and polars also fail on a range whose first file has the type NULL, which no change of the guard or the scan prevents. So such a column is refused again. With DuckDB 1.5.1, pyarrow 25 and polars 1.44, two files read well in the order STRING, NULL, and all three fail in the order NULL, STRING. Any chunk is the first of some range, so no rule can accept these bytes and keep those readers working. Only other bytes can, which the writer's schema gives.
 
 **Tests.** `TestNeighborDoesNotLetACorrectionDropAColumnOrTable`, `TestImportCannotDropAColumnThatItsNeighborLacks`, `TestDistantPendingChunkIsNoSchemaReference`, `TestNeitherAStatedHashNorAMissingObjectWaivesTheSchemaGuard`, `TestChunkOfNullsDoesNotConnectTwoTypes`. `TestColumnOfNullsIsNoSchemaChange` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"regexp"
 	"slices"
@@ -37,6 +38,8 @@ type Table struct {
 	Format pb.ChunkFormat
 	// Offset and Size locate the table's bytes in the chunk.
 	Offset, Size int64
+	// Checksum is the CRC-32 in the directory. Like package zip, readers take zero for none.
+	Checksum uint32
 }
 
 // GetFileName returns NAME.jsonl or NAME.parquet.
@@ -45,6 +48,18 @@ func (t Table) GetFileName() string { return t.Name + "." + GetName(t.Format) }
 // Open returns the table's bytes, given those of its chunk.
 func (t Table) Open(chunk io.ReaderAt) *io.SectionReader {
 	return io.NewSectionReader(chunk, t.Offset, t.Size)
+}
+
+// VerifyChecksum reads content, which has the table's bytes, to its end.
+func (t Table) VerifyChecksum(content io.Reader) error {
+	hash := crc32.NewIEEE()
+	if _, err := io.Copy(hash, content); err != nil {
+		return err
+	}
+	if hash.Sum32() != t.Checksum {
+		return fmt.Errorf("%w: file %q differs from its checksum", ErrInvalidZip, t.GetFileName())
+	}
+	return nil
 }
 
 // IsZipFile reports whether a file that starts with prefix is a ZIP file of any contents.
@@ -114,7 +129,7 @@ func readDirectory(file io.ReaderAt, size int64) (tables []Table, _ error) {
 		if table.Offset, err = member.DataOffset(); err != nil {
 			return nil, fmt.Errorf("file %q: %w", member.Name, err)
 		}
-		table.Size = int64(member.CompressedSize64)
+		table.Size, table.Checksum = int64(member.CompressedSize64), member.CRC32
 		if member.CompressedSize64 > remainingSize || table.Offset < 0 || table.Size > size-table.Offset {
 			return nil, fmt.Errorf("the %d bytes of file %q exceed the archive", member.CompressedSize64, member.Name)
 		}
