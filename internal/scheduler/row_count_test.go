@@ -17,7 +17,7 @@ func TestPeerCountsRowsThatReachTheLeaderSlowly(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "20s")
 	var delaysNextRead atomic.Bool
-	c.interceptOrigin = func(writer http.ResponseWriter, request *http.Request) bool {
+	c.interceptOrigin = func(_ http.ResponseWriter, request *http.Request) bool {
 		// Only the count reads more than one byte of the replaced object.
 		if request.URL.Path != "/1" || request.Header.Get("Range") == "bytes=0-0" || !delaysNextRead.Swap(false) {
 			return false

@@ -101,7 +101,7 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 
 // isAttested reports whether one request for the origin's checksum replaces the hashing of an object.
 func (s *simulation) isAttested(check schedulercore.ObjectCheck) bool {
-	return s.scenario.OriginChecksums && check.Spec.OriginChecksum != 0
+	return s.scenario.OriginChecksums && (check.Spec.OriginChecksum != 0 || check.AcceptsOriginSHA256)
 }
 
 // hashObject calls onFinished once byteCount bytes have passed the link, at no more than rate bytes per second.

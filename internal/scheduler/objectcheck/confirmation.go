@@ -37,7 +37,7 @@ func (c *Checker) confirmDescribedObject(check schedulercore.ObjectCheck) *pb.Ob
 	if err != nil || !check.ReadsContents || check.IsBackground || check.DetectsFormat {
 		return nil
 	}
-	isAttested := c.isObjectAttested(check.Spec, check.NeedsSHA256)
+	isAttested := (check.Spec.GetOriginChecksum() != 0 || check.AcceptsOriginSHA256) && c.isObjectAttested(check.Spec, check.NeedsSHA256)
 	if !isAttested && (check.NeedsSHA256 || !c.matchesRoot(check.Spec, root)) {
 		return nil
 	}
@@ -46,9 +46,6 @@ func (c *Checker) confirmDescribedObject(check schedulercore.ObjectCheck) *pb.Ob
 
 // isObjectAttested accepts no CRC if needsSHA256 is set, because only the publisher connects that with the SHA-256.
 func (c *Checker) isObjectAttested(object *pb.ChunkSpec, needsSHA256 bool) bool {
-	if object.GetOriginChecksum() == 0 {
-		return false
-	}
 	if needsSHA256 {
 		object = &pb.ChunkSpec{Url: object.GetUrl(), Size: object.GetSize(), Sha256: object.GetSha256()}
 	}

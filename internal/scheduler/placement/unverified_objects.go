@@ -72,12 +72,16 @@ func (s *State) NeedsObjectHash(version Version) bool {
 }
 
 // GetComparableChecksum returns the checksum whose match in the origin replaces the hash of version's object, or zero.
-// An origin's stored checksum does not change with later damage, so it cannot overrule a read.
 func (s *State) GetComparableChecksum(version Version) uint64 {
-	if version.NeedsRoot() || s.wasObjectFoundWrong(version) {
+	if !s.CanAttestObject(version) {
 		return 0
 	}
 	return version.OriginChecksum()
+}
+
+// CanAttestObject is false after a failed read, because an origin's stored checksum does not change with later damage.
+func (s *State) CanAttestObject(version Version) bool {
+	return !version.NeedsRoot() && !s.wasObjectFoundWrong(version)
 }
 
 func (s *State) wasObjectFoundWrong(version Version) bool {

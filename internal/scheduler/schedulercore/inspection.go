@@ -41,6 +41,8 @@ type ObjectCheck struct {
 	// ReadsContents also requests the object's hash, root and format. If Spec has an
 	// OriginChecksum, the origin's attestation of its own checksum is enough.
 	ReadsContents bool
+	// AcceptsOriginSHA256 lets the origin attest the SHA-256 of a reverted object, which has no OriginChecksum.
+	AcceptsOriginSHA256 bool
 	// DetectsFormat requests the format that the first bytes show.
 	DetectsFormat bool
 	// NeedsSHA256 means that no worker ties the root to the SHA-256, so the root does not prove the contents.

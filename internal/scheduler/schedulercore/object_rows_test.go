@@ -55,7 +55,9 @@ func TestRevertedObjectIsHashedBeforeItsPublicationOrElseAfter(t *testing.T) {
 		h.submitRequest(&pb.ChangeRequest{Dataset: "events", RevertChange: 2})
 		h.confirmVersion(2)
 
-		require.Equal(t, isHashedFirst, h.sendObjectReport(&pb.ObjectReport{State: catalog.ObjectPresent}).ReadsContents, size)
+		check := h.sendObjectReport(&pb.ObjectReport{State: catalog.ObjectPresent})
+		require.Equal(t, isHashedFirst, check.ReadsContents, size)
+		assert.True(t, check.AcceptsOriginSHA256, size)
 		require.Equal(t, isHashedFirst, h.machine.State().Version(2).Phase() == catalog.Pending, size)
 		require.True(t, h.answerCheck(catalog.ObjectWrong, wrongHashMessage).ReadsContents, size)
 		h.runFor(3 * time.Second)

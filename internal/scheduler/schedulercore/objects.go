@@ -171,6 +171,7 @@ func (l *leader) startObjectChecks() {
 				Holders: listRootHolders(task.version),
 			}
 			check.Spec.OriginChecksum = l.state.GetComparableChecksum(task.version)
+			check.AcceptsOriginSHA256 = check.IsPublished && !check.IsBackground && l.state.CanAttestObject(task.version)
 			l.requirePartHashes(task.version, check.Spec)
 			check.Tables = l.describeTableCheck(task)
 			l.core.output.CheckObject(check)
