@@ -14,4 +14,4 @@ An archive of v0.4.0 whose three listings are all empty stays hidden until an up
 
 **Cost.** One GET beside each write's LIST, two for each poll, and one small object for each checkpoint. Finding the head takes about 12 requests instead of 4, and three more for each doubling of the floors.
 
-**Tests.** `TestVersionedBucketSurvivesTwoCollectionsAMoveAndARecovery`, `TestEmptyListingsHideNeitherTheArchiveNorASeal`, `TestWriteBelowAFloorDoesNotCountWithoutListings`, `TestArchiveWithoutFloorsIsFoundBeyondItsListing`, `TestNewLeaderRepairsACheckpointBesideADamagedFloor`, `TestNewLeaderRepairsAMissingCheckpointBesideADamagedFloor`, `TestEachPartOfTheProtocolIsNecessary`.
+**Tests.** `TestVersionedBucketSurvivesTwoCollectionsAMoveAndARecovery`, `TestEmptyListingsHideNeitherTheArchiveNorASeal`, `TestWriteBelowAFloorDoesNotCountWithoutListings`, `TestArchiveWithoutFloorsIsFoundBeyondItsListing`, `TestVersionedArchiveAtWhichTheReleaseHasStoppedIsRecovered`, `TestNewLeaderRepairsACheckpointBesideADamagedFloor`, `TestNewLeaderRepairsAMissingCheckpointBesideADamagedFloor`, `TestEachPartOfTheProtocolIsNecessary`.
