@@ -117,6 +117,9 @@ func (s *Set) ListArchiveStores(name string) []ArchiveStore {
 	return stores
 }
 
+// ErrConditionIgnored is the ErrUnusableStore of a store that accepts a second write of one key.
+var ErrConditionIgnored = fmt.Errorf("%w: it ignores %s: *, so a write can replace an object", ErrUnusableStore, conditionHeader)
+
 // ProbeStore returns ErrUnusableStore unless store refuses a second write of one key. Some
 // services ignore the condition. The probe leaves one small object.
 func ProbeStore(ctx context.Context, store ArchiveStore) error {
@@ -142,7 +145,7 @@ func probeCondition(ctx context.Context, store ArchiveStore) error {
 		return err
 	}
 	if secondErr == nil || bytes.Equal(stored, second) {
-		return fmt.Errorf("%w: it ignores %s: *, so a write can replace an object", ErrUnusableStore, conditionHeader)
+		return ErrConditionIgnored
 	}
 	names, err := store.List(ctx, directory, "")
 	if err == nil && !slices.Contains(names, name) {

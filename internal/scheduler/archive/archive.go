@@ -66,6 +66,8 @@ type Archive struct {
 	credentials *pki.Credentials
 	// locator opens the other end of a move. It is nil for a result of New.
 	locator *Locator
+	// readSemaphore, if not nil, gives each read the whole link.
+	readSemaphore chan struct{}
 }
 
 // New does not contact store. credentials must be a scheduler's.
@@ -131,6 +133,10 @@ func (a *Archive) createObject(ctx context.Context, directory, name string, cont
 }
 
 func (a *Archive) readObject(ctx context.Context, directory, name string) ([]byte, error) {
+	if a.readSemaphore != nil {
+		a.readSemaphore <- struct{}{}
+		defer func() { <-a.readSemaphore }()
+	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	return a.store.Read(ctx, directory+"/"+name)

@@ -34,7 +34,13 @@ func (a *Archive) Load(ctx context.Context) (*Contents, error) {
 	head, err := a.readHead(ctx)
 	for err == nil {
 		contents := &Contents{Head: head}
-		if err = a.readContents(ctx, contents); err == nil {
+		if err = a.readContents(ctx, contents); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			// The link may be too slow for concurrent reads, although it has carried each write.
+			sequential := *a
+			sequential.readSemaphore = make(chan struct{}, 1)
+			err = sequential.readContents(ctx, contents)
+		}
+		if err == nil {
 			return contents, nil
 		}
 		// A concurrent collection looks like damage, but follows a new checkpoint.

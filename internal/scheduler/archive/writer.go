@@ -39,6 +39,8 @@ type Writer struct {
 	head atomic.Pointer[Head]
 	// isHeadCurrent is false after an error, which leaves the end of the log unknown.
 	isHeadCurrent atomic.Bool
+	// ignoresCondition is the result of the last RepeatProbe that had one.
+	ignoresCondition atomic.Bool
 	// unfinished is the last segment whose write has failed, or nil. It belongs to Append.
 	unfinished *encodedSegment
 	// pendingCheckpoint is complete, and is not yet named by a segment.
@@ -57,6 +59,9 @@ func (a *Archive) NewWriter() *Writer {
 // Append returns nil once the archive has every record of state, and its head was in state's epoch
 // at some time during the call. With new records it takes one write, and then one listing beside one read.
 func (w *Writer) Append(ctx context.Context, state State) error {
+	if w.ignoresCondition.Load() && !w.RepeatProbe(ctx) {
+		return w.addURL(origin.ErrConditionIgnored)
+	}
 	err := ErrConflict
 	for count := 0; count < maxConflictCount && errors.Is(err, ErrConflict); count++ {
 		err = w.appendRecords(ctx, state)
@@ -65,11 +70,20 @@ func (w *Writer) Append(ctx context.Context, state State) error {
 	return w.addURL(err)
 }
 
+// RepeatProbe notices that another service has taken over the store's URL. If it returns false, that
+// one lets a write replace a seal, and Append refuses it until it passes.
+func (w *Writer) RepeatProbe(ctx context.Context) bool {
+	if err := w.Probe(ctx); err == nil || errors.Is(err, origin.ErrConditionIgnored) {
+		w.ignoresCondition.Store(err != nil)
+	}
+	return !w.ignoresCondition.Load()
+}
+
 // ConfirmHead is Append without new records, in one listing and two reads. It returns ErrConflict if only Append
 // can proceed. It must follow a success, and may overlap any other call.
 func (w *Writer) ConfirmHead(ctx context.Context, schedulers map[string]string) error {
 	head := w.head.Load()
-	if !w.isHeadCurrent.Load() || w.getPendingCheckpoint(head) != nil || !maps.Equal(schedulers, head.Schedulers) {
+	if !w.isHeadCurrent.Load() || w.ignoresCondition.Load() || w.getPendingCheckpoint(head) != nil || !maps.Equal(schedulers, head.Schedulers) {
 		return ErrConflict
 	}
 	return w.addURL(w.checkIsHead(ctx, head))

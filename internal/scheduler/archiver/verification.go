@@ -12,6 +12,9 @@ import (
 // maxRepairDelay bounds the delay between two repairs, which doubles from one archiveCheckPeriod.
 const maxRepairDelay = 10 * time.Minute
 
+// probePeriod is the time between two tests of the store's conditional writes.
+const probePeriod = 10 * time.Minute
+
 // verification belongs to runMaintenance.
 type verification struct {
 	// skipCount is the number of heartbeats until the next check.
@@ -20,6 +23,8 @@ type verification struct {
 	// No repair starts before repairAt.
 	repairAt    time.Time
 	repairDelay time.Duration
+	// probeAt is when the next probe is due.
+	probeAt time.Time
 }
 
 // verifyArchive gives the core the result of a due check, and reports whether a checkpoint must repair the archive.
@@ -30,6 +35,10 @@ func (s *archiveSession) verifyArchive(ctx context.Context, writer *archive.Writ
 		return false
 	}
 	err := writer.FindDamage(ctx)
+	if err == nil && time.Now().After(v.probeAt) {
+		v.probeAt = time.Now().Add(probePeriod)
+		writer.RepeatProbe(ctx)
+	}
 	if err != nil && !errors.Is(err, archive.ErrDamaged) && !writer.IsStoreAvailable(ctx) {
 		// The polls report an outage, and also its end.
 		return false
