@@ -33,7 +33,7 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 
 ## Still eased
 
-- `TestDownloadFromAPeerKeepsBothBudgets` keeps the origin running, and `TestEmptySchedulersDoNotPassForTheLostCluster` waits for the download. Expected failures show both bugs.
+- `TestDownloadFromAPeerKeepsBothBudgets` kills the origin again, once both workers vote, and the workers once they have extended leases.
 - The shortened `f2-laggards` skips its bound as not enforced, and counts no parts. The open-loop speed rules are only logged under load. The simulator has no detours.
 
 ## Unexplained failures
