@@ -10,6 +10,6 @@
 
 **Cost.** In a small fleet with an engine, joins delay later corrections and repairs. A resumed join downloads a replaced version. A query that it cannot help fails up to `repair_delay` later.
 
-**Limits.** Only a leader assigns a download. So a query still waits during an outage of the schedulers if too many joiners fail, or if no worker had a free download slot at the publication.
+**Limits.** Only a leader assigns a download. So a query still waits during an outage of the schedulers if too many joiners fail, or if no worker had a free download slot at the publication. It also waits if the schedulers stop between the order and its lookups, one round trip, and the origin gives nothing; the history showed that once in 24 clusters, as a wait of 26 s. Holders in the order itself would close that gap. And each correction can still cancel a join that takes longer than `repair_delay`.
 
 **Tests.** `TestCommitThatPublishesPartsAssignsTheirJoin`, `TestJoinNeedsNoSchedulerAfterItsFirstRange`, `TestJoinForEnginesYieldsToNoLaterCorrection`, `TestStartedEngineQueryOutlastsAFailedEngineAndACorrection`, `TestQueryOfSeveralChunksOutlastsTheLossOfALaterOnesSpareCopy`, `TestJoinOfAReplacedVersionResumesOnlyIfAQueryNeedsIt`.
