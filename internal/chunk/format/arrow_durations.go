@@ -2,6 +2,7 @@ package format
 
 import (
 	"encoding/base64"
+	"fmt"
 	"regexp"
 	"slices"
 
@@ -9,7 +10,8 @@ import (
 	parquet "github.com/parquet-go/parquet-go/format"
 )
 
-// Parquet stores a duration as a plain INT64. Only the Arrow schema in the footer's metadata has its unit.
+// Parquet stores a duration as a plain INT64, and polars an integer of 128 bits as plain bytes.
+// Only the Arrow schema in the footer's metadata has these types.
 
 const (
 	arrowSchemaKey = "ARROW:schema"
@@ -18,22 +20,25 @@ const (
 	// These are offsets in the vtables of Arrow's Message.fbs and Schema.fbs.
 	arrowMessageHeader, arrowSchemaFields                  = 8, 6
 	arrowFieldTypeCode, arrowFieldType, arrowFieldChildren = 8, 10, 14
-	arrowDurationUnit                                      = 4
+	arrowDurationUnit, arrowIntBitWidth, arrowIntIsSigned  = 4, 4, 6
 
 	arrowDurationTypeCode, arrowDefaultDurationUnit = 18, 1
+	arrowIntTypeCode                                = 2
+	int128Size                                      = 16
 )
 
 var (
 	// durationTypeNames is indexed by Arrow's TimeUnit.
 	durationTypeNames   = [...]string{"DURATION(unit=SECONDS)", "DURATION(unit=MILLIS)", "DURATION(unit=MICROS)", "DURATION(unit=NANOS)"}
 	durationTypePattern = regexp.MustCompile(`DURATION\(unit=[A-Z]+\)`)
+	int128TypePattern   = regexp.MustCompile(`INT\(128,[a-z]+\)`)
 )
 
-// ComputeHashWithoutDurations returns the hash that the manifests and clients of v0.4.0 state.
+// ComputeHashWithoutDurations returns the hash that the manifests and clients of v0.4.0 state. It lacks integers of 128 bits too.
 func (s Schema) ComputeHashWithoutDurations() uint64 {
 	physical := Schema{}
 	for name, columnType := range s {
-		physical[name] = durationTypePattern.ReplaceAllLiteralString(columnType, "INT64")
+		physical[name] = int128TypePattern.ReplaceAllLiteralString(durationTypePattern.ReplaceAllLiteralString(columnType, "INT64"), "FIXED_LEN_BYTE_ARRAY(16)")
 	}
 	return physical.ComputeHash()
 }
@@ -47,8 +52,11 @@ func (n *SchemaNode) annotateDurations(metadata []parquet.KeyValue) {
 	leaves := n.appendLeaves(nil)
 	if names := decodeArrowLeaves(metadata[index].Value, len(leaves)); len(names) == len(leaves) {
 		for index, leaf := range leaves {
-			if leaf.Type.V == parquet.Int64 {
-				leaf.durationType = names[index]
+			switch name := names[index]; {
+			case leaf.Type.V == parquet.Int64 && durationTypePattern.MatchString(name):
+				leaf.durationType = name
+			case leaf.Type.V == parquet.FixedLenByteArray && leaf.TypeLength.V == int128Size && int128TypePattern.MatchString(name):
+				leaf.int128Type = name
 			}
 		}
 	}
@@ -65,8 +73,8 @@ func (n *SchemaNode) appendLeaves(leaves []*SchemaNode) []*SchemaNode {
 	return leaves
 }
 
-// decodeArrowLeaves returns the type of each leaf that is a duration, and "" for the others. It
-// returns nil for an invalid schema, or one with over maxCount leaves.
+// decodeArrowLeaves returns the type of each leaf that is a duration or an integer, and "" for the others.
+// It returns nil for an invalid schema, or one with over maxCount leaves.
 func decodeArrowLeaves(encoded string, maxCount int) (names []string) {
 	defer func() {
 		if recover() != nil { // The library does not check offsets.
@@ -88,7 +96,11 @@ func decodeArrowLeaves(encoded string, maxCount int) (names []string) {
 		offset := flatbuffers.UOffsetT(table.Offset(slot))
 		if offset == 0 || table.VectorLen(offset) == 0 {
 			name := ""
-			if table.GetByteSlot(arrowFieldTypeCode, 0) == arrowDurationTypeCode {
+			switch table.GetByteSlot(arrowFieldTypeCode, 0) {
+			case arrowIntTypeCode:
+				integer := getUnion(table, arrowFieldType)
+				name = fmt.Sprintf("INT(%d,%t)", integer.GetInt32Slot(arrowIntBitWidth, 0), integer.GetBoolSlot(arrowIntIsSigned, false))
+			case arrowDurationTypeCode:
 				duration := getUnion(table, arrowFieldType)
 				name = durationTypeNames[duration.GetInt16Slot(arrowDurationUnit, arrowDefaultDurationUnit)]
 			}

@@ -117,7 +117,11 @@ func DecodeFooterAndSchema(footer []byte) (*Footer, SchemaNode, error) {
 	if err != nil {
 		return nil, SchemaNode{}, newParquetError("its footer cannot be decoded: %.200v", err)
 	}
-	schema, err := decodeSchemaTree(cutAfterSchema(footer))
+	// Only the Arrow schema, which follows the row groups, tells an integer of 128 bits from bytes.
+	if !slices.ContainsFunc(metadata.Schema, func(element schemaElement) bool { return element.TypeLength.V == int128Size }) {
+		footer = cutAfterSchema(footer)
+	}
+	schema, err := decodeSchemaTree(footer)
 	return metadata, schema, err
 }
 

@@ -109,6 +109,8 @@ func (k *keyChecker) coversEveryKey(statistics *columnStatistics) bool {
 	switch physicalType := k.column.Type.V; {
 	case physicalType == parquet.Float, physicalType == parquet.Double: // Bounds omit NaN.
 		return false
+	case k.mayHaveBothSignBits():
+		return false
 	case k.column.RepetitionType.V != parquet.Required && !statistics.NullCount.Valid:
 		return false
 	case statistics.MinValue != "" && statistics.MaxValue != "":
@@ -116,6 +118,13 @@ func (k *keyChecker) coversEveryKey(statistics *columnStatistics) bool {
 	default: // Older writers order only signed integers correctly.
 		return statistics.Min != "" && statistics.Max != "" && plainSizes[physicalType] > 0 && !isUnsigned(k.column)
 	}
+}
+
+// mayHaveBothSignBits reports whether the chunk's range has keys whose order a writer such as polars gets wrong. It
+// merges the bounds of its pages as signed numbers if they are unsigned, and as unsigned bytes if they are decimals.
+func (k *keyChecker) mayHaveBothSignBits() bool {
+	isInside := func(key int64) bool { return k.chunk.GetStart() < key && key < k.chunk.GetEnd() }
+	return k.column.Type.V == parquet.Int32 && isUnsigned(k.column) && isInside(1<<31) || plainSizes[k.column.Type.V] == 0 && isInside(0)
 }
 
 // checkKeys takes keys in the PLAIN encoding, and ignores empty ones.

@@ -83,6 +83,8 @@ type SchemaNode struct {
 	Children []SchemaNode
 	// durationType is empty unless the Arrow schema makes the column a duration.
 	durationType string
+	// int128Type is empty unless the Arrow schema makes the column an integer of 128 bits.
+	int128Type string
 }
 
 // parseSchemaTree takes the subtree at the start of elements, which are in depth-first order.
@@ -154,9 +156,11 @@ func (n SchemaNode) HasListWrapper() bool {
 	return len(repeated.Children) == 1 && repeated.Children[0].RepetitionType.V != parquet.Repeated && repeated.Name != "array" && repeated.Name != n.Name+"_tuple"
 }
 
-// GetAnnotation returns the logical type as its String method does, also for a deprecated annotation, or "".
+// GetAnnotation returns the logical type as its String method does, also for a deprecated annotation and for int128Type, or "".
 func (n SchemaNode) GetAnnotation() string {
 	switch {
+	case n.LogicalType.Value == nil && !n.ConvertedType.Valid && n.int128Type != "":
+		return n.int128Type
 	case n.LogicalType.Value != nil || !n.ConvertedType.Valid:
 		return n.LogicalType.String()
 	case n.ConvertedType.V == deprecated.Decimal:

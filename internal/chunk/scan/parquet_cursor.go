@@ -58,6 +58,31 @@ func (c *cursor) getDefinitionLevel() uint8 {
 	return c.column.definitionLevel
 }
 
+func (c *cursor) getRepetitionLevel() uint8 {
+	if c.column.repetitionLevel == 0 {
+		return 0
+	}
+	return c.repetitions[c.position]
+}
+
+// peekRepetitionLevel returns that of the next entry, or zero at the end of the column.
+func (c *cursor) peekRepetitionLevel() (uint8, error) {
+	if c.column.repetitionLevel == 0 {
+		return 0, nil
+	}
+	if hasEntry, err := c.findEntry(); !hasEntry {
+		return 0, err
+	}
+	if c.repetitions[c.position] == 0 && c.nextRow == c.column.rowCount {
+		return 0, c.column.newDefect("its levels start more than %d rows", c.column.rowCount)
+	}
+	return c.repetitions[c.position], nil
+}
+
+func (c *cursor) newLevelError() error {
+	return c.column.newDefect("its repetition and definition levels contradict the preceding entries or the other columns of its field")
+}
+
 func (c *cursor) isNull() bool { return c.getDefinitionLevel() != c.column.definitionLevel }
 
 // getValue requires an entry that is not null.
@@ -69,7 +94,7 @@ func (c *cursor) getValue() []byte {
 }
 
 func (c *cursor) advance() {
-	if c.column.repetitionLevel == 0 || c.repetitions[c.position] == 0 {
+	if c.getRepetitionLevel() == 0 {
 		c.nextRow++
 	}
 	if !c.isNull() {
@@ -227,6 +252,9 @@ func (c *cursor) decodeDataPage(header *parquet.PageHeader, data []byte, encodin
 		return err
 	}
 	c.entryCount, c.position, c.valueIndex, c.hasNulls = entryCount, 0, 0, column.definitionLevel > 0
+	if c.nextRow == 0 && c.getRepetitionLevel() != 0 {
+		return errors.New("its levels start inside a row")
+	}
 	valueCount := c.countValues(0, entryCount)
 	c.hasNulls, c.usesDictionary = valueCount < entryCount, isDictionaryEncoding(encoding) && valueCount > 0
 	if !c.usesDictionary {

@@ -187,11 +187,18 @@ func (a *assembler) growOutput(f *field, value []byte) error {
 	return err
 }
 
-func (a *assembler) appendStruct(fields []*field) error {
+// position has the levels that the enclosing values imply for the first entry of a value, in each of its columns.
+type position struct {
+	repetition, minDefinition uint8
+	// listDepth is the repetition level of the innermost enclosing list.
+	listDepth uint8
+}
+
+func (a *assembler) appendStruct(fields []*field, at position) error {
 	separator := byte('{')
 	for _, child := range fields {
 		a.output = append(append(a.output, separator), child.prefix...)
-		if err := a.appendField(child); err != nil {
+		if err := a.appendField(child, at); err != nil {
 			return err
 		}
 		separator = ','
@@ -201,14 +208,16 @@ func (a *assembler) appendStruct(fields []*field) error {
 }
 
 // appendField consumes one value of f from each of its columns.
-func (a *assembler) appendField(f *field) (err error) {
+func (a *assembler) appendField(f *field, at position) (err error) {
 	first := a.cursors[f.firstColumn]
 	if err := first.requireEntry(); err != nil {
 		return err
 	}
 	switch definition := first.getDefinitionLevel(); {
+	case definition < at.minDefinition || first.getRepetitionLevel() != at.repetition:
+		return first.newLevelError()
 	case definition < f.definitionLevel:
-		err = a.appendEmpty(f, "null")
+		err = a.appendEmpty(f, at, definition, "null")
 	case f.valueType != nil:
 		value := first.getValue()
 		if len(value) > rows.MaxLineSize {
@@ -222,11 +231,12 @@ func (a *assembler) appendField(f *field) (err error) {
 		}
 		first.advance()
 	case f.element == nil:
-		err = a.appendStruct(f.children)
+		at.minDefinition = f.definitionLevel
+		err = a.appendStruct(f.children, at)
 	case definition == f.definitionLevel:
-		err = a.appendEmpty(f, "[]")
+		err = a.appendEmpty(f, at, definition, "[]")
 	default:
-		err = a.appendList(f, first)
+		err = a.appendList(f, position{at.repetition, f.definitionLevel + 1, f.repetitionLevel})
 	}
 	if err == nil && len(a.output)-a.rowStart >= rows.MaxLineSize-1 {
 		return errLongRow
@@ -236,23 +246,31 @@ func (a *assembler) appendField(f *field) (err error) {
 
 var errLongRow = newError(ErrLimit, "a row exceeds %d MiB as JSON; request fewer fields", rows.MaxLineSize>>20)
 
-func (a *assembler) appendList(f *field, first *cursor) error {
-	for separator := byte('['); ; separator = ',' {
+// appendList takes the position of the first element.
+func (a *assembler) appendList(f *field, at position) (err error) {
+	for separator := byte('['); separator == '[' || at.repetition >= f.repetitionLevel; separator = ',' {
 		a.output = append(a.output, separator)
-		if err := a.appendField(f.element); err != nil {
+		if err := a.appendField(f.element, at); err != nil {
 			return err
 		}
-		if hasEntry, err := first.findEntry(); err != nil {
+		if at.repetition, err = a.cursors[f.firstColumn].peekRepetitionLevel(); err != nil {
 			return err
-		} else if !hasEntry || first.repetitions[first.position] < f.repetitionLevel {
-			a.output = append(a.output, ']')
-			return nil
 		}
 	}
+	a.output = append(a.output, ']')
+	for _, column := range a.cursors[f.firstColumn+1 : f.endColumn] {
+		if repetition, err := column.peekRepetitionLevel(); err != nil {
+			return err
+		} else if repetition != at.repetition {
+			return column.newLevelError()
+		}
+	}
+	return nil
 }
 
-// appendEmpty consumes the one entry that each column has for a null or an empty list.
-func (a *assembler) appendEmpty(f *field, text string) error {
+// appendEmpty consumes the entries that each column has for a null or an empty list. The format
+// has one. DuckDB repeats it for each element of a fixed-size array, at that array's repetition level.
+func (a *assembler) appendEmpty(f *field, at position, definition uint8, text string) error {
 	if err := a.growOutput(f, nil); err != nil {
 		return err
 	}
@@ -261,7 +279,20 @@ func (a *assembler) appendEmpty(f *field, text string) error {
 		if err := column.requireEntry(); err != nil {
 			return err
 		}
-		column.advance()
+		if column.getRepetitionLevel() != at.repetition {
+			return column.newLevelError()
+		}
+		for hasEntry := true; hasEntry; {
+			if column.getDefinitionLevel() != definition {
+				return column.newLevelError()
+			}
+			column.advance()
+			repetition, err := column.peekRepetitionLevel()
+			if err != nil {
+				return err
+			}
+			hasEntry = repetition > at.listDepth
+		}
 	}
 	return nil
 }

@@ -233,7 +233,7 @@ func (g *groupScan) writeRows(output *batch, columns []*field) error {
 				}
 			}
 			writer.output, writer.rowStart = output.data, len(output.data)
-			if err := writer.appendStruct(g.outputs); err != nil {
+			if err := writer.appendStruct(g.outputs, position{}); err != nil {
 				return err
 			}
 			output.data = writer.output

@@ -126,7 +126,7 @@ func (p *parquetFile) listGroups(j *job) (groups []*groupPlan, err error) {
 			continue
 		}
 		plan := &groupPlan{index: index}
-		if plan.lowestKey, plan.highestKey = p.findKeyBounds(group); !plan.hasBounds() {
+		if plan.lowestKey, plan.highestKey = p.findKeyBounds(group, j.chunk); !plan.hasBounds() {
 			unbounded = append(unbounded, plan)
 		}
 		groups = append(groups, plan)

@@ -32,7 +32,27 @@ func (p *parquetFile) getBounds(group *format.RowGroup, column *field) (lowest, 
 	return []byte(statistics.MinValue), []byte(statistics.MaxValue)
 }
 
-func (p *parquetFile) findKeyBounds(group *format.RowGroup) (lowestKey, highestKey int64) {
+// widenBounds takes the bounds of a row group. A writer such as polars merges the unsigned bounds of its pages as
+// signed numbers, which only a minimum without the highest bit, and a maximum with it, rule out. The
+// bounds of a page need no such care: in one wrong order, their minimum exceeds their maximum.
+func (t *valueType) widenBounds(lowest, highest []byte) (_, _ []byte) {
+	if !t.usesSignBit || !t.isValidBound(lowest) || !t.isValidBound(highest) || t.compare(lowest, highest) > 0 {
+		return lowest, highest
+	}
+	if decodeSigned(lowest) < 0 {
+		lowest = make([]byte, t.size)
+	}
+	if decodeSigned(highest) >= 0 {
+		highest = bytes.Repeat([]byte{0xff}, t.size)
+	}
+	return lowest, highest
+}
+
+func (p *parquetFile) findKeyBounds(group *format.RowGroup, chunk *Chunk) (lowestKey, highestKey int64) {
+	// Only an unsigned key of 32 bits can have the highest bit. See widenBounds.
+	if t := p.key.valueType; t.usesSignBit && t.physical == parquet.Int32 && chunk.Start <= math.MaxInt32 && chunk.End > math.MaxInt32+1 {
+		return math.MinInt64, math.MaxInt64
+	}
 	return p.decodeKeyBounds(p.getBounds(group, p.key))
 }
 
@@ -68,7 +88,7 @@ func (p *parquetFile) isExcludedByStatistics(group *format.RowGroup) bool {
 	return slices.ContainsFunc(p.conditions, func(condition *columnCondition) bool {
 		// The null count is not used: some writers understate it, and nothing in the footer contradicts them.
 		hasNoNull := condition.column.definitionLevel == 0
-		return (!condition.matchesNull || hasNoNull) && !condition.mayMatchBetween(p.getBounds(group, condition.column))
+		return (!condition.matchesNull || hasNoNull) && !condition.mayMatchBetween(condition.column.valueType.widenBounds(p.getBounds(group, condition.column)))
 	})
 }
 

@@ -27,7 +27,7 @@ import (
 
 const (
 	maxDecimalScale, maxDecimalSize = 76, 32
-	uuidSize                        = 16
+	uuidSize, int128Size            = 16, 16
 )
 
 // numberPattern bounds the digits and the exponent, and so the work of an exact conversion.
@@ -53,6 +53,8 @@ type valueType struct {
 	scale      int
 	isDecimal  bool
 	isText     bool
+	// usesSignBit marks an unsigned integer with all the bits of its physical type.
+	usesSignBit bool
 }
 
 // newValueType returns nil for an unsupported type.
@@ -74,6 +76,9 @@ func newValueType(element format.SchemaNode) *valueType {
 	case isInteger && kind == "INT":
 		bitCount, _ := strconv.Atoi(first)
 		t.setInteger(min(max(bitCount, 8), 8*t.size), second == "true")
+	case kind == "INT" && first == "128" && t.size == int128Size:
+		t.setInteger(8*t.size, second == "true")
+		t.appendJSON, t.compare = t.appendInt128, nil
 	case kind == "DECIMAL" && (isInteger || isBinary):
 		if t.scale, _ = strconv.Atoi(second); t.scale < 0 || t.scale > maxDecimalScale || t.size > maxDecimalSize {
 			return nil
@@ -88,6 +93,9 @@ func newValueType(element format.SchemaNode) *valueType {
 		t.parse = func(text string) ([][]byte, bool) { return [][]byte{[]byte(text)}, true }
 	case isBinary && (kind == "" || kind == "BSON"):
 		t.appendJSON, t.parse, t.compare, t.example = appendBinary, t.parseBinary, bytes.Compare, "0x01ab"
+		if t.size == int128Size { // Without the Arrow schema, this may be an integer whose bounds have another byte order.
+			t.compare = nil
+		}
 	case kind == "UUID" && isBinary && t.size == uuidSize:
 		t.appendJSON, t.example = appendUUID, "123e4567-e89b-12d3-a456-426614174000"
 		t.parse = func(text string) ([][]byte, bool) { return t.parseBinary("0x" + strings.ReplaceAll(text, "-", "")) }
@@ -125,7 +133,7 @@ func decodeUnsigned(value []byte) uint64 {
 func compareSigned(a, b []byte) int { return cmp.Compare(decodeSigned(a), decodeSigned(b)) }
 
 func (t *valueType) setInteger(bitCount int, isSigned bool) {
-	t.isUnsigned, t.example, t.compare = !isSigned, "42", compareSigned
+	t.isUnsigned, t.usesSignBit, t.example, t.compare = !isSigned, !isSigned && bitCount == 8*t.size, "42", compareSigned
 	t.appendJSON = func(output, value []byte) ([]byte, error) {
 		return strconv.AppendInt(output, decodeSigned(value), 10), nil
 	}
@@ -138,15 +146,38 @@ func (t *valueType) setInteger(bitCount int, isSigned bool) {
 	t.parse = func(text string) ([][]byte, bool) { return t.encodeInteger(parseScaled(text, 0), bitCount) }
 }
 
-// encodeInteger accepts nil, as a failure.
-func (t *valueType) encodeInteger(number *big.Int, bitCount int) ([][]byte, bool) {
-	switch {
-	case number == nil:
-		return nil, false
-	case t.isUnsigned:
-		return [][]byte{binary.LittleEndian.AppendUint64(nil, number.Uint64())[:t.size]}, number.Sign() >= 0 && number.BitLen() <= bitCount
+// canHold accepts nil, as a failure.
+func (t *valueType) canHold(number *big.Int, bitCount int) bool {
+	if number != nil && t.isUnsigned {
+		return number.Sign() >= 0 && number.BitLen() <= bitCount
 	}
-	return [][]byte{binary.LittleEndian.AppendUint64(nil, uint64(number.Int64()))[:t.size]}, countSignedBits(number) <= bitCount
+	return number != nil && countSignedBits(number) <= bitCount
+}
+
+func (t *valueType) encodeInteger(number *big.Int, bitCount int) ([][]byte, bool) {
+	if !t.canHold(number, bitCount) {
+		return nil, false
+	}
+	value := encodeBigEndian(number, t.size)
+	slices.Reverse(value)
+	return [][]byte{value}, true
+}
+
+func (t *valueType) appendInt128(output, value []byte) ([]byte, error) {
+	// The last byte keeps an unsigned number positive.
+	var padded [int128Size + 1]byte
+	encoded := padded[:copy(padded[:], value)]
+	if t.isUnsigned {
+		encoded = padded[:]
+	}
+	slices.Reverse(encoded)
+	return format.DecodeBigEndian(encoded).Append(output, 10), nil
+}
+
+// encodeBigEndian returns the two's complement of a number that fits into size bytes.
+func encodeBigEndian(number *big.Int, size int) []byte {
+	modulus := new(big.Int).Lsh(big.NewInt(1), uint(8*size))
+	return modulus.Mod(number, modulus).FillBytes(make([]byte, size))
 }
 
 // countSignedBits returns the length of a number in two's complement.
@@ -181,8 +212,7 @@ func (t *valueType) setDecimal(isInteger bool) {
 		number := parseScaled(text, t.scale)
 		// A byte array may have any number of sign bytes.
 		for size := cmp.Or(t.size, maxDecimalSize); number != nil && size >= max(t.size, 1) && countSignedBits(number) <= 8*size; size-- {
-			modulus := new(big.Int).Lsh(big.NewInt(1), uint(8*size))
-			values = append(values, modulus.Mod(number, modulus).FillBytes(make([]byte, size)))
+			values = append(values, encodeBigEndian(number, size))
 		}
 		return values, values != nil
 	}
