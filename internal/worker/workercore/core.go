@@ -113,6 +113,8 @@ type Core struct {
 	downloads map[uint64]*download
 	// queue holds the downloads that can make progress, in priority order.
 	queue []*download
+	// overtakingBytes were requested ahead of the oldest download, less those that it has requested since.
+	overtakingBytes int64
 	// fetches holds the ranges in flight.
 	fetches []*fetch
 	// verifying holds the downloads with a verification in flight, or waiting in builds, whose transfer is complete.

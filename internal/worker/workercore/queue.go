@@ -15,7 +15,7 @@ import (
 const shortPatchRatio = 8
 
 // Links, and then short patches and urgent parts or brief downloads, precede every priority. They delay
-// a whole download by a small fraction of the time that they would wait for it.
+// a whole download by a small fraction of the time that they would wait for it; overtaking.go limits their sum.
 const (
 	classLink = iota
 	classShortTransfer
@@ -71,7 +71,9 @@ func (c *Core) setQueued(d *download, queued bool) {
 // download gets only what those before it cannot use, unless they are backing off or have a slow source.
 func (c *Core) scheduleDownloads(now time.Duration) {
 	c.scheduleAt = timeline.Never
-	if len(c.queue) > 0 && c.session.status.GetReconciled() {
+	if len(c.queue) == 0 {
+		c.overtakingBytes = 0
+	} else if c.session.status.GetReconciled() {
 		c.advanceQueue(now)
 	}
 	c.updateBusyTime(now)
@@ -81,6 +83,11 @@ func (c *Core) advanceQueue(now time.Duration) {
 	c.limitSlowSources(now)
 	// reserved is what the downloads so far have yet to request.
 	var reserved int64
+	oldest := c.findOldestDownload(now)
+	if oldest != nil && c.getOverdueBytes() > 0 && c.prepareDownload(oldest, now) {
+		c.startCountedRanges(oldest, oldest, 0, now)
+		reserved = max(0, min(c.getOverdueBytes(), oldest.countUnrequestedBytes(), c.getPacedAllowance(oldest, now)))
+	}
 	for index := 0; index < len(c.queue); {
 		d := c.queue[index]
 		isReady := c.prepareDownload(d, now)
@@ -92,11 +99,11 @@ func (c *Core) advanceQueue(now time.Duration) {
 			c.scheduleAt = min(c.scheduleAt, d.retries.retryAt)
 			continue
 		}
-		c.startRanges(d, reserved, now)
+		c.startCountedRanges(d, oldest, reserved, now)
 		if !c.hasSlowSource(d) {
 			reserved += d.countUnrequestedBytes()
 		}
-		if reserved > 0 && reserved >= c.getAllowance(now) {
+		if reserved > 0 && d.getClass() != classLink && reserved >= c.getAllowance(now) {
 			return
 		}
 	}
