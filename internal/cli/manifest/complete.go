@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	neturl "net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,10 +74,14 @@ func (c *Completer) CompleteRecord(ctx context.Context, listed *pb.ChunkSpec) (*
 	}
 }
 
-// findLocalPath selects the longest prefix.
+// findLocalPath selects the longest prefix. The key in an s3:// URL has no escapes.
 func (c *Completer) findLocalPath(url string) (path string) {
 	for _, prefix := range slices.Sorted(maps.Keys(c.LocalDirectories)) {
-		if relativePath, isInside := strings.CutPrefix(url, strings.TrimSuffix(prefix, "/")+"/"); isInside && filepath.IsLocal(relativePath) {
+		relativePath, isInside := strings.CutPrefix(url, strings.TrimSuffix(prefix, "/")+"/")
+		if decoded, err := neturl.PathUnescape(relativePath); err == nil && !strings.HasPrefix(strings.ToLower(url), "s3://") {
+			relativePath = decoded
+		}
+		if isInside && filepath.IsLocal(relativePath) {
 			path = filepath.Join(c.LocalDirectories[prefix], relativePath)
 		}
 	}
