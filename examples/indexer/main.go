@@ -55,27 +55,27 @@ func run(ctx context.Context, configPath string) error {
 	if _, err := cluster.CreateDataset(ctx, &pb.Dataset{Name: dataset, KeyField: "height"}); err != nil {
 		return err
 	}
-	snapshot, err := publishBlocks(ctx, cluster, 0, "a", 0)
+	firstID, err := publishBlocks(ctx, cluster, 0, "a")
 	if err != nil {
 		return err
 	}
-	go func(base uint64) {
+	go func(previousID uint64) {
 		// The second chunk is reorganized before the third follows.
 		for _, step := range []struct {
 			start int64
 			fork  string
 		}{{10, "a"}, {10, "b"}, {20, "b"}} {
 			var err error
-			if base, err = publishBlocks(ctx, cluster, step.start, step.fork, base); err != nil {
+			if previousID, err = publishBlocks(ctx, cluster, step.start, step.fork, previousID); err != nil {
 				log.Fatal(err)
 			}
 		}
-	}(snapshot)
+	}(firstID)
 	return followHead(ctx, cluster)
 }
 
-// publishBlocks returns the snapshot in which both tables of a chunk have become visible.
-func publishBlocks(ctx context.Context, cluster *client.Client, start int64, fork string, base uint64) (uint64, error) {
+// publishBlocks returns the ID of its change once both tables of the chunk are visible. It may replace only what afterIDs wrote.
+func publishBlocks(ctx context.Context, cluster *client.Client, start int64, fork string, afterIDs ...uint64) (uint64, error) {
 	var blocks []block
 	var events []event
 	for height := start; height < start+blocksPerChunk; height++ {
@@ -97,11 +97,11 @@ func publishBlocks(ctx context.Context, cluster *client.Client, start int64, for
 	}
 	defer content.Close()
 	object := client.Object{Start: start, End: start + blocksPerChunk, Content: content, Size: size}
-	change, err := cluster.Put(ctx, dataset, object, client.PutOptions{ChangeOptions: client.ChangeOptions{BasedOn: base}})
+	change, err := cluster.Put(ctx, dataset, object, client.PutOptions{ChangeOptions: client.ChangeOptions{After: afterIDs}})
 	if err == nil {
 		change, err = cluster.Wait(ctx, change.Id, nil)
 	}
-	return change.GetSnapshot(), err
+	return change.GetId(), err
 }
 
 // followHead indexes what exists, and then each range that changes. A real indexer
