@@ -14,7 +14,7 @@ type gatewayResponse struct {
 	err    error
 	// Neither is set unless the response names a snapshot that the client may read.
 	isCurrent, isStale bool
-	// needsAllowStale means that the gateway answers only with the parameter allow_stale.
+	// needsAllowStale means that the gateway, or another one behind its load balancer, may answer with the parameter allow_stale.
 	needsAllowStale bool
 }
 

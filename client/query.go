@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -120,6 +121,8 @@ type Answer struct {
 	body         io.ReadCloser
 	cancel       context.CancelFunc
 	stallTimeout time.Duration
+	// waitForFailure is nil unless the query is a scan. See Client.waitForGatewayFailure.
+	waitForFailure func(isSettled *atomic.Bool)
 	// needsEndMarker means that the gateway has announced one.
 	needsEndMarker bool
 	// isInsideRow means that the last byte read is no line feed.
@@ -132,14 +135,23 @@ func (a *Answer) Read(buffer []byte) (int, error) {
 	if a.err != nil {
 		return 0, a.err
 	}
-	stallTimer := time.AfterFunc(a.stallTimeout, a.cancel)
+	var isSettled atomic.Bool
+	stallTimer := time.AfterFunc(a.stallTimeout, func() {
+		if a.waitForFailure != nil {
+			a.waitForFailure(&isSettled)
+		}
+		if isSettled.CompareAndSwap(false, true) {
+			a.cancel()
+		}
+	})
+	defer stallTimer.Stop()
 	length, err := a.body.Read(buffer)
 	if index := bytes.IndexByte(buffer[:length], problemSeparator); index >= 0 {
-		defer stallTimer.Stop()
+		defer isSettled.Store(true)
 		a.err = readEndDocument(io.MultiReader(bytes.NewReader(buffer[index+1:length]), io.LimitReader(a.body, maxProblemBytes)))
 		return index, a.err
 	}
-	if !stallTimer.Stop() {
+	if isSettled.Swap(true) {
 		err = fmt.Errorf("the gateway has sent nothing for %s", a.stallTimeout)
 	}
 	if length > 0 {
@@ -218,12 +230,15 @@ func (c *Client) retryGateway(ctx context.Context, query Query, consumeAnswer fu
 	defer search.stale.closeAnswer()
 	var isTransient bool
 	err := c.retry(ctx, c.gatewayNames, &c.gatewayIndex, func(index int, timeout time.Duration) error {
-		// The preceding release's gateways refuse the parameter allow_stale, so it only follows a refusal.
+		// A load balancer passes over a stale gateway only if that refuses, so the parameter allow_stale follows a refusal.
 		strictQuery := query
 		strictQuery.AllowStale = false
 		response := c.requestRows(ctx, index, strictQuery, timeout)
 		if query.AllowStale && response.needsAllowStale {
-			response = c.requestRows(ctx, index, query, timeout)
+			// A gateway of v0.3.0 refuses the parameter.
+			if second := c.requestRows(ctx, index, query, timeout); second.answer != nil || second.isStale {
+				response = second
+			}
 		}
 		response = search.selectResponse(response)
 		if response.err == nil {
@@ -285,10 +300,14 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 	if problem == nil {
 		stallTimeout := headerTimer.getFactor() * stallTimeoutFactor * c.config.AttemptTimeout
 		result.answer = &Answer{Snapshot: snapshot, Stale: result.isStale, body: response.Body, cancel: cancel, stallTimeout: stallTimeout}
+		if headerTimer.isScan.Load() {
+			result.answer.waitForFailure = func(isSettled *atomic.Bool) { c.waitForGatewayFailure(ctx, gatewayIndex, isSettled) }
+		}
 		result.answer.needsEndMarker = response.Header.Get(endMarkerHeader) == "true"
 		return result
 	}
-	problem.Stale, result.err, result.needsAllowStale = result.isStale, problem, problem.Code == "stale_snapshot"
+	problem.Stale, result.err = result.isStale, problem
+	result.needsAllowStale = problem.Code == "stale_snapshot" || problem.Status == http.StatusServiceUnavailable && header == ""
 	if isTransientStatus(problem.Status) {
 		result.err = transientError{error: problem}
 	}

@@ -3,13 +3,21 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
 // headerTimer limits the wait for a response header. A scan, which may find no row for
-// a long time, gets stallTimeoutFactor times as long as a request that only copies bytes.
+// a long time, gets stallTimeoutFactor times as long as a request that only copies bytes, and after one
+// timeout as long as its gateway is healthy. The first attempt does not, because behind a load balancer
+// another gateway may answer the health checks.
 type headerTimer struct {
 	timeout time.Duration
 	// isScan may also be set later, because every read of Parquet is a scan.
@@ -31,12 +39,39 @@ func (c *Client) startHeaderTimer(ctx context.Context, gatewayIndex int, query Q
 	}
 	for _, factor := range []time.Duration{1, stallTimeoutFactor} {
 		t.timers = append(t.timers, time.AfterFunc(factor*t.timeout, func() {
+			if factor > 1 && t.isScan.Load() && timeout > c.config.AttemptTimeout {
+				c.waitForGatewayFailure(ctx, gatewayIndex, &t.isSettled)
+			}
 			if factor >= t.getFactor() && t.isSettled.CompareAndSwap(false, true) {
 				cancel()
 			}
 		}))
 	}
 	return t
+}
+
+// waitForGatewayFailure returns once the gateway fails a health check, isSettled is set, or ctx ends.
+// A healthy gateway ends a scan by itself, after max_query_duration.
+func (c *Client) waitForGatewayFailure(ctx context.Context, gatewayIndex int, isSettled *atomic.Bool) {
+	for !isSettled.Load() && c.isGatewayHealthy(ctx, gatewayIndex) {
+		ctxtime.Sleep(ctx, c.config.AttemptTimeout)
+	}
+}
+
+// isGatewayHealthy also accepts a refused connection, because a gateway that shuts down finishes its queries.
+func (c *Client) isGatewayHealthy(ctx context.Context, gatewayIndex int) bool {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeoutFactor*c.config.AttemptTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(c.config.Gateways[gatewayIndex], "/")+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := c.gatewayHTTP.Do(request)
+	if err != nil {
+		return errors.Is(err, syscall.ECONNREFUSED)
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
 }
 
 func (t *headerTimer) getFactor() time.Duration {

@@ -38,3 +38,17 @@ func TestFollowerDoesNotWaitOnAStaleGateway(t *testing.T) {
 	require.Error(t, err)
 	assert.Equal(t, "false", <-allowStale)
 }
+
+func TestAllowStaleFollowsTheRefusalOfAnotherGatewayBehindALoadBalancer(t *testing.T) {
+	client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("allow_stale") {
+			serveStaleRows(response, request)
+		} else {
+			http.Error(response, `{"code":"not_ready","detail":"the gateway is starting"}`, http.StatusServiceUnavailable)
+		}
+	})
+	client.config.AttemptTimeout, client.config.RetryTimeout = time.Minute, time.Nanosecond
+	_, snapshot, err := client.ReadRows(t.Context(), Query{AllowStale: true})
+	require.NoError(t, err)
+	assert.EqualValues(t, 5, snapshot)
+}
