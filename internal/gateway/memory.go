@@ -121,6 +121,23 @@ func (e *exchange) TryResizeBuffer(oldSize, newSize int) bool {
 	return true
 }
 
+// reserveQueuedBuffer is ResizeBuffer(0, size) for a query that has not been admitted, and holds no buffer.
+// It waits in order of arrival, for as long as the admission queue would.
+func (e *exchange) reserveQueuedBuffer(size int) error {
+	if size <= maxUnreservedBufferSize {
+		return nil
+	}
+	queue, share := e.server.memory.GetQueue(bufferScope), listScopes(bufferScope, e.client)[0]
+	ticket, deadline := queue.AddWaiter(share, 0), time.Now().Add(e.server.config.QueueTimeout)
+	defer queue.RemoveWaiter(ticket)
+	for queue.HasPrecedingWaiter(share, ticket) || !e.TryResizeBuffer(0, size) {
+		if time.Now().After(deadline) || !ctxtime.Sleep(e.request.Context(), memoryPollInterval) {
+			return newMemoryProblem(bufferScope)
+		}
+	}
+	return nil
+}
+
 // ResizeBuffer implements memorybudget.Account.
 func (e *exchange) ResizeBuffer(oldSize, newSize int) error {
 	if e.TryResizeBuffer(oldSize, newSize) {

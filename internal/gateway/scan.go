@@ -57,7 +57,8 @@ func (e *exchange) checkScanFormat(chunk *router.Chunk) error {
 
 func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
 	filterSize := scan.EstimateFilterMemory(slices.Concat(e.parameters[whereParameter], e.parameters[fieldsParameter])...)
-	if err := e.ResizeBuffer(0, filterSize); err != nil {
+	queuedAt := time.Now()
+	if err := e.reserveQueuedBuffer(filterSize); err != nil {
 		return err
 	}
 	defer e.TryResizeBuffer(filterSize, 0)
@@ -76,7 +77,7 @@ func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
 	if e.request.Method == http.MethodHead {
 		return nil
 	}
-	class, queuedAt := admission.ClassifySize(estimatedSize), time.Now()
+	class := admission.ClassifySize(estimatedSize)
 	if err := e.admitRead(class, e.findFirstVersion(dataset, keys)); err != nil {
 		return err
 	}

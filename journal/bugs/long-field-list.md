@@ -8,6 +8,6 @@
 
 **Fix.** The gateway reserves an estimate among its buffers before it parses `fields` and `where`. Each plan reserves its copy.
 
-**Cost.** One client can run about 100 filters of that length at once. Further ones get `too_many_queries`.
+**Cost.** One client can run about 100 filters of that length at once. Further ones [wait](value-lists-are-refused.md).
 
 **Tests.** `TestParsedFiltersOfConcurrentQueriesAreLimited`, `TestParsedFilterIsWithinItsEstimatedMemory`.
