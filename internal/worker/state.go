@@ -10,8 +10,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
+	"github.com/fathom-archive/chunksched/internal/transport/relay"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -39,6 +41,9 @@ type storedState struct {
 	ArchiveProof *pb.ArchiveProof `json:"archive_proof,omitempty"`
 	// Route names the relays through which other nodes dial this worker.
 	Route *pb.WorkerRoute `json:"route,omitempty"`
+	// Queries that began under earlier routes and settings still need RetainedTunnels and QueryDurations.
+	RetainedTunnels []relay.RetainedTunnel `json:"retained_tunnels,omitempty"`
+	QueryDurations  storedQueryDurations   `json:"query_durations,omitzero"`
 	// Limits are in force, and Configured are those of the last Config.
 	Limits     Limits `json:"limits"`
 	Configured Limits `json:"configured"`
@@ -145,6 +150,7 @@ func (w *worker) saveStateChanges() {
 	saveState := func() error {
 		return w.state.updateState(func(state *storedState) {
 			state.ArchivedSequence, state.ArchiveProof, state.Route = w.archivedSequence.Load(), w.archiveProof.Load(), w.route.Load()
+			state.RetainedTunnels, state.QueryDurations = w.tunnels.ListRetained(), w.queryDuration.exportState(time.Now())
 			state.RevokedNodes, state.SchedulerNames = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames()
 		})
 	}

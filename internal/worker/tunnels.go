@@ -73,12 +73,13 @@ func (w *worker) getRelayNode() relay.Node {
 }
 
 // createTunnels starts on the stored route, so that a restarted worker serves without a scheduler.
-func (w *worker) createTunnels(stored *pb.WorkerRoute) {
+func (w *worker) createTunnels(stored storedState) {
 	w.tunnels = relay.NewTunnels(w.getRelayNode(), w.config.Site, func() {
 		w.runEvent(func(time.Duration) { w.core.RequestReport() })
 	})
-	w.route.Store(stored)
-	w.tunnels.SetRoute(stored)
+	w.route.Store(stored.Route)
+	w.tunnels.SetRoute(stored.Route)
+	w.tunnels.RestoreRetained(stored.RetainedTunnels)
 }
 
 // observeRoute follows an update that the core has received. The caller holds mutex.

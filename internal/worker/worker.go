@@ -119,6 +119,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	w.revokedNodes.Store(&state.RevokedNodes)
 	w.archivedSequence.Store(state.ArchivedSequence)
 	w.archiveProof.Store(state.ArchiveProof)
+	w.queryDuration.importState(state.QueryDurations, time.Now())
 	credentials.SetRevokedNames(state.RevokedNodes)
 	credentials.SetSchedulerNames(state.SchedulerNames)
 	if err := w.createQueryServer(state.Limits.UploadLimit); err != nil {
@@ -128,7 +129,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 		return nil, err
 	}
 	w.stream = controlstream.NewWorkerStream(w.schedulers, w)
-	w.createTunnels(state.Route)
+	w.createTunnels(state)
 	w.fetcher = newFetcher(credentials, w.schedulers, config.DownloadProxy, &workerdial.Dialer{Client: relay.NewClient(ctx, w.getRelayNode()), Site: config.Site})
 	coreConfig, err := w.buildCoreConfig(state)
 	if err != nil {
@@ -265,7 +266,9 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 			w.settings.Store(new(w.core.GetSettings()))
 			if revoked, hasRevoked = w.core.GetRevokedNodes(); hasRevoked {
 				// The settings are then the committed ones.
-				w.queryDuration.setDuration(w.core.GetSettings().MaxQueryDuration, w.core.GetSettings().GraceWindow, time.Now())
+				if w.queryDuration.setDuration(w.core.GetSettings().MaxQueryDuration, w.core.GetSettings().GraceWindow, time.Now()) {
+					w.requestSave()
+				}
 			}
 		}
 		w.observeRoute(update)

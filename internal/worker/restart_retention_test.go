@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
@@ -41,7 +40,6 @@ func (f *fixture) startRelay(name string) *pb.Relay {
 }
 
 func TestRestartedWorkerKeepsItsRetainedTunnels(t *testing.T) {
-	testenv.ExpectFailure(t, "the restarted worker has no tunnel to the former relay")
 	f := newFixture(t)
 	former, current := f.startRelay("former"), f.startRelay("current")
 	client, w := relay.NewClient(t.Context(), f.newRelayNode("reader")), f.createWorker("worker").startProcess()
@@ -70,7 +68,6 @@ func TestRestartedWorkerKeepsItsRetainedTunnels(t *testing.T) {
 }
 
 func TestRestartedWorkerAllowsAFormerQueryDuration(t *testing.T) {
-	testenv.ExpectFailure(t, "the restarted worker has applied the lowered max_query_duration")
 	const loweredDuration = time.Second
 	f := newFixture(t)
 	engine := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
