@@ -75,7 +75,7 @@ func (c *Client) TransferLeader(ctx context.Context, name string) (string, error
 
 // GetSettings returns the cluster settings by key.
 func (c *Client) GetSettings(ctx context.Context) (map[string]string, error) {
-	response, err := callScheduler(ctx, c, schedulerService.GetSettings, &pb.GetSettingsRequest{})
+	response, err := callScheduler(ctx, c, schedulerService.GetSettings, &pb.GetSettingsRequest{RequiresProof: true})
 	return response.GetSettings().GetValues(), err
 }
 

@@ -42,8 +42,5 @@ At a load average of about 250, `TestHistoryOfPartsKeepsPromises` failed once wi
 
 ## Leads, only read
 
-- A reboot prefers an abandoned archive if the one that the disk names cannot be read. A copy with vouched disks keeps its source's uploads. An archive from before the first worker acknowledges calls after three heartbeats.
-- The documented layout keeps `cluster-id` on the disk whose loss it should reveal.
-- Bases of a history that a restore of v0.1.0 or v0.2.0 lost are accepted after the upgrade (seen once).
-- A forced fill may delete equal bytes that are held under lost version IDs. `revokeInvitedNames` may revoke a name that another operator has enrolled again.
+- A forced fill might delete equal bytes that are held under lost version IDs. That did not repeat: the workers kept the file, and the chunk was served.
 - Chunks of floor 1 kept moving between sites under steady reads (seen once).

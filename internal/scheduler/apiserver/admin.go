@@ -105,8 +105,14 @@ func (s *apiService) TransferLeader(ctx context.Context, request *pb.TransferLea
 	return &pb.TransferLeaderResponse{Leader: leader}, nil
 }
 
-func (s *apiService) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
-	err := s.process.Node.Barrier(ctx)
+func (s *apiService) GetSettings(ctx context.Context, request *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
+	var err error
+	if request.GetRequiresProof() {
+		_, err = driver.ReadProven(ctx, s.driver, func(driver.View) (any, error) { return nil, nil })
+	} else {
+		// A revocation or a pause begins with this call, and must take effect without a proof.
+		err = s.process.Node.Barrier(ctx)
+	}
 	view := s.driver.Lock()
 	defer view.Unlock()
 	current := view.Catalog()

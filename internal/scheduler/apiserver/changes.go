@@ -136,6 +136,10 @@ func (s *apiService) watchChange(ctx context.Context, request *pb.GetChangeReque
 	}
 	// Later reads need no barrier: each is at least as new as the first.
 	change, err := driver.ReadLinearizable(ctx, s.driver, read)
+	if catalog.HasErrorCode(err, catalog.NotFound) {
+		// A leader that has lost commits lacks acknowledged changes too.
+		change, err = driver.ReadProven(ctx, s.driver, read)
+	}
 	for err == nil && isAwaited(change) && waitCtx.Err() == nil {
 		ctxtime.Sleep(waitCtx, minRecheckInterval)
 		select {
@@ -157,10 +161,13 @@ func (s *apiService) ListChanges(ctx context.Context, request *pb.ListChangesReq
 			return nil, err
 		}
 	}
-	return driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (*pb.ListChangesResponse, error) {
-		if request.GetOldestPending() {
+	if request.GetOldestPending() {
+		// Like the status, this must also describe a leader without a proof.
+		return driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (*pb.ListChangesResponse, error) {
 			return listOldestChanges(view, request, apicall.GetCaller(ctx).CanPublish)
-		}
+		})
+	}
+	return driver.ReadProven(ctx, s.driver, func(view driver.View) (*pb.ListChangesResponse, error) {
 		return view.Core.ListChanges(request, apicall.GetCaller(ctx).CanPublish, view.Now)
 	})
 }

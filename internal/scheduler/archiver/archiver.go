@@ -118,7 +118,22 @@ func (s *archiveSession) executeRequest(ctx context.Context, request *schedulerc
 	checkpoint := s.driver.BeginCheckpoint()
 	defer checkpoint.Release()
 	err := s.config.Locator.MoveArchive(ctx, request.URL, s.writer, state, checkpoint)
-	return schedulercore.ArchiveResult{Err: err, AdoptedURL: s.writer.URL(), AdoptedSequence: checkpoint.Sequence()}
+	return schedulercore.ArchiveResult{
+		Err: err, AdoptedURL: s.writer.URL(), AdoptedSequence: checkpoint.Sequence(), LacksPointer: err == nil && request.URL != "" && !s.isPointedToBy(ctx, request.URL),
+	}
+}
+
+// isPointedToBy reports whether the archive of formerURL has moved to that of the writer, or has moved with its origin.
+func (s *archiveSession) isPointedToBy(ctx context.Context, formerURL string) bool {
+	former, err := s.config.Locator.OpenURL(formerURL)
+	if err != nil || former.URL() == s.writer.URL() {
+		return err == nil
+	}
+	// The former store may hang, and the move must not wait for it a second time.
+	ctx, cancel := context.WithTimeout(ctx, s.process.GetTimeout())
+	defer cancel()
+	head, err := former.ReadHead(ctx)
+	return err == nil && head.MovedTo == s.writer.URL()
 }
 
 func (s *archiveSession) observeResult(request *schedulercore.ArchiveRequest, result schedulercore.ArchiveResult) {

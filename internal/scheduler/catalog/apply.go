@@ -197,7 +197,9 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		}
 		return DecodeRefusal(effect.RecordOutcome)
 	case *pb.CatalogEffect_SetArchive:
-		c.archive = effect.SetArchive
+		if c.archive = effect.SetArchive; c.archive.GetInheritsUploads() {
+			c.InheritUploads()
+		}
 	case *pb.CatalogEffect_UpdateRoster:
 		c.applyUpdateRoster(effect.UpdateRoster)
 	case *pb.CatalogEffect_BeginEpoch:

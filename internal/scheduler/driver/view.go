@@ -87,9 +87,14 @@ func ReadLinearizable[Response any](ctx context.Context, d *Driver, read func(Vi
 	return ReadAsLeader(d, read)
 }
 
-// ReadProven is ReadLinearizable for what gateways serve, which a rewound leader must not answer either.
+// ReadProven is ReadLinearizable for what gateways serve, which neither a rewound leader nor a rolled-back archive must answer.
 func ReadProven[Response any](ctx context.Context, d *Driver, read func(View) (Response, error)) (Response, error) {
-	response, err := ReadLinearizable(ctx, d, read)
+	response, err := ReadLinearizable(ctx, d, func(view View) (response Response, err error) {
+		if err := view.Core.CheckArchiveIsCurrent(); err != nil {
+			return response, err
+		}
+		return read(view)
+	})
 	if errors.Is(err, consensus.ErrNotLeader) {
 		return response, err
 	}

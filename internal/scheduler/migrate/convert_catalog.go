@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/migrate/frozen"
 	"github.com/fathom-archive/chunksched/internal/scheduler/migrate/frozen/frozenpb"
@@ -46,6 +47,14 @@ func (c *converter) addCatalogHeader() {
 }
 
 func listLostHistories(header *frozenpb.CheckpointHeader) (histories []*pb.LostHistory) {
+	oldestNumber := header.GetNumber()
+	if gaps := header.GetEpochChanges(); len(gaps) > 0 {
+		oldestNumber = gaps[0].GetPreviousNumber()
+	}
+	// A restore of v0.1.0 or v0.2.0 did not record the number of its backup, so every earlier number counts as lost.
+	if epoch := frozen.GetEpoch(oldestNumber); epoch > 0 {
+		histories = append(histories, &pb.LostHistory{NextNumber: epoch << nodeprotocol.EpochShift})
+	}
 	for _, gap := range header.GetEpochChanges() {
 		histories = append(histories, &pb.LostHistory{LastKnownNumber: gap.GetPreviousNumber(), NextNumber: gap.GetFirstNumber()})
 	}

@@ -50,6 +50,8 @@ type ArchiveResult struct {
 	// AdoptedURL, if not empty, is an archive that the driver has begun instead, with a checkpoint at AdoptedSequence.
 	AdoptedURL      string
 	AdoptedSequence uint64
+	// LacksPointer means that the former archive does not point to AdoptedURL, as after the move of a copy of the cluster.
+	LacksPointer bool
 }
 
 type archiveProgress struct {
@@ -187,7 +189,9 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 		progress.retryDelay, progress.currentAt = 0, max(progress.currentAt, progress.requestedAt)
 	}
 	if result.AdoptedURL != "" {
-		command := placement.NewEffectCommand(catalog.NewArchiveEffect(result.AdoptedURL))
+		effect := catalog.NewArchiveEffect(result.AdoptedURL)
+		effect.GetSetArchive().InheritsUploads = result.LacksPointer && c.state.CommandVersion() >= 5
+		command := placement.NewEffectCommand(effect)
 		command.ArchivedSequence, progress.proposedURL = result.AdoptedSequence, result.AdoptedURL
 		c.output.Propose(command)
 		return

@@ -20,7 +20,10 @@ func (l *leader) revokeInvitedNames() {
 			continue
 		}
 		for _, name := range invitation.GetWorkers() {
-			if !l.state.IsRevoked(name) && count < maxRevocationsPerBarrier {
+			// An administrator's token can give the name to another operator.
+			worker := l.state.WorkerByName(name)
+			isReassigned := !worker.IsZero() && worker.Operator() != invitation.GetOperator()
+			if !isReassigned && !l.state.IsRevoked(name) && count < maxRevocationsPerBarrier {
 				l.core.output.Propose(placement.NewEffectCommand(catalog.NewRevokeEffect(name)))
 				count++
 			}

@@ -130,11 +130,19 @@ func (c *Core) CheckArchiveIsCurrent() error {
 		return catalog.Errorf(catalog.Unavailable, rollbackAdvice)
 	case c.state.Catalog().IsRecoveringFromLoss() && !l.awaitsRevocations(l.lastTickAt),
 		// A cluster without workers has no majority to wait for, and a running node reports within the timeout.
-		len(l.getRoster()) == 0 && len(l.workers.byName) == 0 && l.lastTickAt-l.startedAt >= l.getFenceTimeout() && !c.IsLossAccepted(),
+		len(l.getRoster()) == 0 && len(l.workers.byName) == 0 && !c.precedesFirstSubmission() && l.lastTickAt-l.startedAt >= l.getFenceTimeout() && !c.IsLossAccepted(),
 		l.recovery.hasMajority && l.lastTickAt-l.recovery.majorityAt >= l.getFenceTimeout() && !c.IsLossAccepted():
 		return nil
 	}
 	return catalog.Errorf(catalog.Unavailable, "the recovery has not yet heard the nodes, which may know of later changes: it waits for %s", cmp.Or(l.recovery.waitingReason, "their reports"))
+}
+
+// precedesFirstSubmission reports whether the catalog has no version, although the credentials record that this cluster had one.
+func (c *Core) precedesFirstSubmission() bool {
+	for range c.state.Catalog().Versions() {
+		return false
+	}
+	return c.config.FormerClusterID == c.state.ClusterID()
 }
 
 // findLostHistory returns what the first snapshot waits for because of that history, or "".

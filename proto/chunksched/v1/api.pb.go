@@ -4635,7 +4635,9 @@ func (x *TransferLeaderResponse) GetLeader() string {
 }
 
 type GetSettingsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fail unless the leader can prove that its catalog is current, as ListChunks does.
+	RequiresProof bool `protobuf:"varint,1,opt,name=requires_proof,json=requiresProof,proto3" json:"requires_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4668,6 +4670,13 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *GetSettingsRequest) GetRequiresProof() bool {
+	if x != nil {
+		return x.RequiresProof
+	}
+	return false
 }
 
 type GetSettingsResponse struct {
@@ -5569,8 +5578,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
 	"\rprevious_call\x18\x03 \x01(\x06R\fpreviousCall\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x14\n" +
-	"\x12GetSettingsRequest\"\x88\x01\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\";\n" +
+	"\x12GetSettingsRequest\x12%\n" +
+	"\x0erequires_proof\x18\x01 \x01(\bR\rrequiresProof\"\x88\x01\n" +
 	"\x13GetSettingsResponse\x123\n" +
 	"\bsettings\x18\x01 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12\x1b\n" +
 	"\tlast_call\x18\x02 \x01(\x06R\blastCall\x12\x1f\n" +

@@ -1679,10 +1679,12 @@ func (x *AddUpload) GetSize() int64 {
 
 // ArchiveLocation is where the catalog is archived. It is recorded once the store has refused a second write of one key.
 type ArchiveLocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// From command version 5: another cluster may continue the former archive, and may need every upload before this effect.
+	InheritsUploads bool `protobuf:"varint,501,opt,name=inherits_uploads,json=inheritsUploads,proto3" json:"inherits_uploads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveLocation) Reset() {
@@ -1720,6 +1722,13 @@ func (x *ArchiveLocation) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *ArchiveLocation) GetInheritsUploads() bool {
+	if x != nil {
+		return x.InheritsUploads
+	}
+	return false
 }
 
 // BeginEpoch is the first effect after a recovery. The number of its record is the epoch's
@@ -3760,9 +3769,10 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\vcontent_url\x18\x01 \x01(\tR\n" +
 	"contentUrl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"#\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"O\n" +
 	"\x0fArchiveLocation\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\"\\\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
+	"\x10inherits_uploads\x18\xf5\x03 \x01(\bR\x0finheritsUploads\"\\\n" +
 	"\n" +
 	"BeginEpoch\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\"\n" +
