@@ -7,6 +7,9 @@
 // answers. It also records the workers' files and traffic, to check floors, capacities and budgets,
 // and reads Parquet files, tables and filters. In every other cluster, half or all of the workers need relays.
 //
+// A third one runs the operator's procedures: it rolls back the archive, rewinds the schedulers, runs a copy, restores a backup
+// and fills new clusters. After a loss that the operator accepts, the record continues from the saved state.
+//
 // It uses only the binary, HTTP, files and the framing of tunnels, and shares no logic with the product. It needs Linux.
 //
 //	go test ./e2e/history                                                          # each fault once

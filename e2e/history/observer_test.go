@@ -73,7 +73,9 @@ func (c *cluster) runObserver(ctx context.Context) {
 
 // runAdministrator raises one setting in steps, and revokes names.
 func (c *cluster) runAdministrator(ctx context.Context, random *rand.Rand) {
-	for value := uint64(3000); sleepFor(ctx, 400*time.Millisecond); value++ {
+	const stepInterval = 400 * time.Millisecond
+	// A later call continues above the values of an earlier one.
+	for value := 3000 + uint64(c.getTime()/stepInterval); sleepFor(ctx, stepInterval); value++ {
 		c.readSetting()
 		if outcome := c.runCommand("config set worker_query_capacity=%d/s", value); outcome.ExitStatus == 0 {
 			appendRecord(c, &c.history.SettingWrites, numberReport{outcome.interval, value})
