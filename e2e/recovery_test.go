@@ -218,10 +218,12 @@ func TestSchedulersAtUnknownAddressesNeedAnAdministratorAndFenceTheFormerOnes(t 
 	w.runCommand("recover %s", flag)
 	waitUntilNodeIsReady(t, successors[0])
 	signalSchedulers(syscall.SIGCONT)
-	assert.Equal(t, version, runJSONCommand[struct{ Chunks []chunk }](w, "chunk list events %s", flag).Chunks[0].Version)
 	waitUntilNotReady(t, dev.getNode("scheduler-1"), "run 'chunksched recover'")
 	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(runJSONCommand[clusterStatus](w, "status %s", flag).Snapshot))
 	requireRevision(t, dev.getNode("gateway-1"), 1)
+	// The successors have no worker, and list nothing before they have heard one or this waiver.
+	w.runCommand("recover %s", flag)
+	assert.Equal(t, version, runJSONCommand[struct{ Chunks []chunk }](w, "chunk list events %s", flag).Chunks[0].Version)
 }
 
 func TestUnusableArchiveIsRefusedAndChangesNothing(t *testing.T) {
