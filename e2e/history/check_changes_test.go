@@ -21,18 +21,21 @@ func (a attempt) isRefused() bool {
 	return a.ExitStatus == exitConflict || a.ExitStatus > 0 && !unknownOutcome.MatchString(a.Stderr)
 }
 
-// getBaseBounds returns the range of the base that the schedulers must apply to j.
-func (c *checker) getBaseBounds(j *job) (lowest, highest uint64) {
+// getBaseBounds returns the range of the base that the schedulers must apply to the keys of j in slots.
+func (c *checker) getBaseBounds(j *job, slots slotRange) (lowest, highest uint64) {
 	switch {
 	case j.IsForced:
 		index := slices.IndexFunc(c.Attempts, func(a attempt) bool { return a.Job == j.ID })
 		return c.findSnapshotBefore(c.Attempts[index].Start), c.findSnapshotAfter(c.Attempts[index].End)
 	case strings.Contains(j.Arguments, "--expect"):
-		// The base is the snapshot that published the expected versions.
-		for slot := j.Slots.From; slot < j.Slots.To; slot++ {
-			if w := c.findWrite(slot, j.Base); w.content != (chunk{}) {
-				lowest = max(lowest, w.change.visibleFrom)
+		// The base of a slot is the snapshot that published its expected version. An empty slot has none.
+		lowest = j.Base
+		for slot := max(j.Slots.From, slots.From); slot < min(j.Slots.To, slots.To); slot++ {
+			w := c.findWrite(slot, j.Base)
+			if w.content == (chunk{}) {
+				return 0, j.Base
 			}
+			lowest = min(lowest, w.change.visibleFrom)
 		}
 		return lowest, j.Base
 	default:
@@ -43,7 +46,7 @@ func (c *checker) getBaseBounds(j *job) (lowest, highest uint64) {
 func (c *checker) checkWrites() {
 	for slot, writes := range c.writes {
 		for index, w := range writes[1:] {
-			_, base := c.getBaseBounds(w.change.job)
+			_, base := c.getBaseBounds(w.change.job, w.change.slots)
 			previous := writes[index].change
 			c.checkRule(ruleLostUpdate, previous.visibleFrom <= base, "in slot %d, %v overwrote %v", slot, w.change, previous)
 		}
@@ -165,10 +168,13 @@ func (c *checker) hasPendingConflict(j *job, period interval) bool {
 
 // hasLaterStamp reports whether something other than a may have stamped a key of j above its base, before a ended.
 func (c *checker) hasLaterStamp(j *job, a attempt) bool {
-	base, _ := c.getBaseBounds(j)
+	getBase := func(slots slotRange) uint64 {
+		lowest, _ := c.getBaseBounds(j, slots)
+		return lowest
+	}
 	for _, other := range c.changes {
 		isOwnResult := a.ExitStatus == 0 && slices.Contains(a.ChangeIDs, other.ID)
-		if !isOwnResult && other.State != stateFailed && other.slots.overlaps(j.Slots) && other.lifetime.Start < a.End && other.maxStamp > base {
+		if !isOwnResult && other.State != stateFailed && other.slots.overlaps(j.Slots) && other.lifetime.Start < a.End && other.maxStamp > getBase(other.slots) {
 			return true
 		}
 	}
@@ -176,7 +182,7 @@ func (c *checker) hasLaterStamp(j *job, a attempt) bool {
 	return slices.ContainsFunc(c.Attempts, func(other attempt) bool {
 		otherJob := c.Jobs[other.Job-1]
 		mayBeUnchanged := otherJob.Kind == jobImport || len(other.ChangeIDs) == 0 && !other.isRefused()
-		return mayBeUnchanged && other.interval != a.interval && other.Start < a.End && otherJob.Slots.overlaps(j.Slots) && c.findSnapshotAfter(other.End) > base
+		return mayBeUnchanged && other.interval != a.interval && other.Start < a.End && otherJob.Slots.overlaps(j.Slots) && c.findSnapshotAfter(other.End) > getBase(otherJob.Slots)
 	})
 }
 
