@@ -62,7 +62,7 @@ func (c *cluster) continueFromSaved(random *rand.Rand, saved savedCluster, accep
 	// The jobs stay, because their IDs name the publishers.
 	c.history, c.revokedNames = c.cloneHistory(&saved.history), slices.Clone(saved.revokedNames)
 	c.history.Jobs = lost.Jobs
-	c.history.Faults = append(lost.Faults, fault{interval{start, c.getTime()}, "accepted-loss", roleScheduler})
+	c.history.Faults = slices.Concat(lost.Faults, []fault{{interval{start, c.getTime()}, "accepted-loss", roleScheduler}})
 	c.waitForGateways()
 	c.recordWorkload(random, c.publishCorrection)
 	for _, report := range lost.FinalChanges {
