@@ -17,3 +17,8 @@ func TestLeaveAfterARecoveryWaitsForTheInventory(t *testing.T) {
 	record.Liveness, record.Reconciled = pb.Liveness_LIVENESS_ALIVE, true
 	assert.True(t, isDrained(status))
 }
+
+func TestLeaveOfADeadWorkerEndsIfItWasReconciledInThisEpoch(t *testing.T) {
+	record := &pb.WorkerStatus{Liveness: pb.Liveness_LIVENESS_DEAD, Draining: true, DrainIsVoluntary: true, WasReconciled: true}
+	assert.True(t, isDrained(workercore.Status{Worker: record, Incarnation: 1<<nodeprotocol.EpochShift + 5, InContact: true, Leaving: true}))
+}

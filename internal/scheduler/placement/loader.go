@@ -181,7 +181,7 @@ func (s *State) loadWorker(record *pb.WorkerRecord) error {
 	worker := Worker{&workerRow{
 		id: record.GetId(), name: registration.GetName(), operator: unique.Make(registration.GetOperator()), spec: registration.GetSpec(),
 		session: registration.GetSession(), incarnation: record.GetIncarnation(), lastRemoval: record.GetLastRemoval(),
-		liveness: status.GetLiveness(), reconciled: status.GetReconciled(), reachable: status.GetReachable(),
+		liveness: status.GetLiveness(), reconciled: status.GetReconciled(), wasReconciled: status.GetWasReconciled(), reachable: status.GetReachable(),
 		draining: status.GetDraining(), drainIsVoluntary: status.GetDrainIsVoluntary(), probeError: status.GetProbeError(), route: status.GetRoute(),
 		quarantineReason: status.GetQuarantineReason(), suspectSince: record.GetSuspectSince(), suspectDuration: time.Duration(record.GetSuspectNanoseconds()),
 		quarantineCount: record.GetQuarantineCount(), quarantineChangedAt: time.Duration(record.GetQuarantineChangedAtNanoseconds()),

@@ -43,7 +43,7 @@ func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
 	for worker := range former.Workers() {
 		worker.openUsage = former.getOpenUsage(worker)
 		record := worker.toRecord()
-		record.Registration.Session, record.Incarnation, record.Status.Reconciled = 0, s.number, false
+		record.Registration.Session, record.Incarnation, record.Status.Reconciled, record.Status.WasReconciled = 0, s.number, false, false
 		if err := s.loadWorker(record); err != nil {
 			return err
 		}

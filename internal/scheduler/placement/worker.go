@@ -36,6 +36,7 @@ type workerRow struct {
 	// See pb.WorkerStatus.
 	liveness                        pb.Liveness
 	reconciled, reachable, draining bool
+	wasReconciled                   bool
 	probeError                      string
 	drainIsVoluntary                bool
 	quarantineReason                string
@@ -95,7 +96,7 @@ func (w Worker) HasAssignment(applied, checksum uint64) bool {
 // ToStatus returns the worker's committed condition.
 func (w Worker) ToStatus() *pb.WorkerStatus {
 	return &pb.WorkerStatus{
-		Liveness: w.liveness, Reconciled: w.reconciled, Reachable: w.reachable, ProbeError: w.probeError,
+		Liveness: w.liveness, Reconciled: w.reconciled, WasReconciled: w.wasReconciled, Reachable: w.reachable, ProbeError: w.probeError,
 		Draining: w.draining, DrainIsVoluntary: w.drainIsVoluntary, QuarantineReason: w.quarantineReason, Route: w.route,
 	}
 }
@@ -161,7 +162,8 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 	s.setSpec(worker, registration.GetSpec())
 	s.countEngineWorker(worker, +1)
 	worker.session, worker.incarnation = registration.GetSession(), s.transaction.number
-	worker.reconciled, worker.reachable, worker.probeError = false, false, ""
+	s.requireInventory(worker)
+	worker.reachable, worker.probeError = false, ""
 	if worker.route.GetKeepsAddress() {
 		// No probe ends such a route, because relays use the tunnels once those exist.
 		worker.route = nil
@@ -173,6 +175,11 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 		}
 	}
 	return true
+}
+
+func (s *State) requireInventory(worker Worker) {
+	worker.wasReconciled = worker.wasReconciled || worker.reconciled && s.CommandVersion() >= 5
+	worker.reconciled = false
 }
 
 func (s *State) addWorker(worker Worker) {
@@ -193,7 +200,7 @@ func (s *State) setLiveness(worker Worker, liveness pb.Liveness) bool {
 	}
 	if liveness == Dead {
 		// Its records may now be forgotten, so a return needs a new inventory.
-		worker.reconciled = false
+		s.requireInventory(worker)
 	}
 	return true
 }

@@ -157,7 +157,7 @@ func countRemainingReplicas(worker placement.Worker) uint32 {
 	}
 	// A backup has no replica records, so after a restore only the inventory shows that a drain has ended.
 	// A worker that returns after that is dead until it is reached, and its copies are not recorded meanwhile.
-	hasAllRecords := nodeprotocol.AreRecordsCompleteWithoutInventory(worker.Liveness(), worker.Incarnation())
+	hasAllRecords := nodeprotocol.AreRecordsCompleteWithoutInventory(worker.ToStatus(), worker.Incarnation())
 	isInventoryUnknown := worker.Session() == 0 || !worker.IsReconciled() && !hasAllRecords && !worker.IsQuarantined()
 	if worker.IsDraining() && isInventoryUnknown {
 		count = max(count, 1)

@@ -1234,7 +1234,9 @@ type WorkerStatus struct {
 	// Why its copies count toward no floor, although it reports. Empty if they count.
 	QuarantineReason string `protobuf:"bytes,7,opt,name=quarantine_reason,json=quarantineReason,proto3" json:"quarantine_reason,omitempty"`
 	// Not set while every node is expected to reach the advertised address.
-	Route         *WorkerRoute `protobuf:"bytes,210,opt,name=route,proto3" json:"route,omitempty"`
+	Route *WorkerRoute `protobuf:"bytes,210,opt,name=route,proto3" json:"route,omitempty"`
+	// From command version 5 on: it was reconciled earlier in this epoch, so its records include the copies from before the recovery.
+	WasReconciled bool `protobuf:"varint,540,opt,name=was_reconciled,json=wasReconciled,proto3" json:"was_reconciled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1325,13 @@ func (x *WorkerStatus) GetRoute() *WorkerRoute {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *WorkerStatus) GetWasReconciled() bool {
+	if x != nil {
+		return x.WasReconciled
+	}
+	return false
 }
 
 // WorkerRoute asks a worker to keep tunnels to relays.
@@ -2295,7 +2304,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"block_size\x18\v \x01(\rR\tblockSize\x12\x1d\n" +
 	"\n" +
 	"has_engine\x18\x14 \x01(\bR\thasEngineJ\x04\b\n" +
-	"\x10\v\"\xcc\x02\n" +
+	"\x10\v\"\xf4\x02\n" +
 	"\fWorkerStatus\x123\n" +
 	"\bliveness\x18\x01 \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x1e\n" +
 	"\n" +
@@ -2307,7 +2316,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
 	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\x12+\n" +
 	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\x121\n" +
-	"\x05route\x18\xd2\x01 \x01(\v2\x1a.chunksched.v1.WorkerRouteR\x05route\"x\n" +
+	"\x05route\x18\xd2\x01 \x01(\v2\x1a.chunksched.v1.WorkerRouteR\x05route\x12&\n" +
+	"\x0ewas_reconciled\x18\x9c\x04 \x01(\bR\rwasReconciled\"x\n" +
 	"\vWorkerRoute\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12#\n" +
 	"\rkeeps_address\x18\x02 \x01(\bR\fkeepsAddress\x12,\n" +
