@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -14,7 +15,9 @@ import (
 
 func (s *apiService) acceptWorker(ctx context.Context, identity pki.Identity, invitationID string, response *pb.JoinResponse) error {
 	if invitationID != "" {
-		if err := s.claimInvitation(ctx, identity, invitationID); err != nil {
+		claim := &pb.ClaimInvitation{Id: invitationID, Worker: identity.Name}
+		// A recovery refuses commits until it has heard the workers, so their return must not need one.
+		if err := s.claimInvitation(ctx, identity, claim); err != nil && (connect.CodeOf(err) != connect.CodeUnavailable || !s.isClaimRecovered(claim)) {
 			return err
 		}
 	}
@@ -25,8 +28,7 @@ func (s *apiService) acceptWorker(ctx context.Context, identity pki.Identity, in
 }
 
 // claimInvitation returns nil once the worker's use of the invitation is archived.
-func (s *apiService) claimInvitation(ctx context.Context, identity pki.Identity, invitationID string) error {
-	claim := &pb.ClaimInvitation{Id: invitationID, Worker: identity.Name}
+func (s *apiService) claimInvitation(ctx context.Context, identity pki.Identity, claim *pb.ClaimInvitation) error {
 	// The holder of an invitation that is permanently refused causes no commits.
 	_, refusal := driver.ReadLocal(s.driver, func(view driver.View) (struct{}, error) {
 		if worker := view.State.WorkerByName(identity.Name); !worker.IsZero() && worker.Operator() != identity.Operator {
@@ -48,6 +50,19 @@ func (s *apiService) claimInvitation(ctx context.Context, identity pki.Identity,
 		return convertClaimFailure(err)
 	}
 	return nil
+}
+
+// isClaimRecovered reports whether a recovery is in progress, and the archive has the worker's use of a valid invitation.
+func (s *apiService) isClaimRecovered(claim *pb.ClaimInvitation) bool {
+	// Without a leader, this state may lack a revocation.
+	hasLeader := s.peers.GetLeaderRoute() != nil
+	view := s.driver.Lock()
+	defer view.Unlock()
+	isClaim := func(record *pb.CatalogRecord) bool {
+		return record.GetEffect().GetClaimInvitation().GetWorker() == claim.GetWorker()
+	}
+	return hasLeader && view.State.IsRestoring() && catalog.HasErrorCode(view.Catalog().CheckClaim(claim), catalog.AlreadyExists) &&
+		!slices.ContainsFunc(view.State.UnarchivedRecords(), isClaim)
 }
 
 // convertClaimFailure makes the worker retry, which takes no further use.
