@@ -72,7 +72,7 @@ func (c *Client) ForceRestore(ctx context.Context, backup io.Reader) (uint64, er
 
 func (c *Client) restoreBackup(ctx context.Context, backup io.Reader, isForced bool) (uint64, error) {
 	response, err := c.SubmitRestore(ctx, backup, isForced)
-	if response.GetReplacedCluster() {
+	if err == nil {
 		err = c.WaitForRestoredCluster(ctx)
 	}
 	snapshot := response.GetSnapshot()
@@ -143,7 +143,8 @@ func (c *Client) sendBackup(ctx context.Context, backup io.Reader, isForced, asC
 	return response, nil
 }
 
-// WaitForRestoredCluster follows a restore that has replaced the cluster. It returns once no gateway in contact serves the former history.
+// WaitForRestoredCluster returns once no gateway in contact serves a history that a backup has replaced. Call it
+// after every restore, because one that replaces nothing may repeat one that did.
 func (c *Client) WaitForRestoredCluster(ctx context.Context) error {
 	if err := c.waitForStatus(ctx, func(status *pb.GetStatusResponse) bool { return !status.GetServesLostHistory() }); err != nil {
 		return fmt.Errorf("the backup was restored, but the gateways do not serve it yet, and `chunksched status` says why: %w", err)

@@ -157,8 +157,10 @@ cluster lists such a chunk in status, and its reads fail unless a worker has a c
 			if *asCopy {
 				restoreBackup = call.client.RestoreAsCopy
 			}
-			if response, err = restoreBackup(ctx, file, *isForced); response.GetReplacedCluster() && flags.wait {
-				progress.update("waiting until the gateways serve the backup, which needs a worker")
+			if response, err = restoreBackup(ctx, file, *isForced); err == nil && flags.wait {
+				if status, _ := call.client.GetStatus(ctx); status.GetServesLostHistory() {
+					progress.update("waiting until the gateways serve the backup, which needs a worker")
+				}
 				err = call.client.WaitForRestoredCluster(ctx)
 			}
 			return response.GetChanges(), err

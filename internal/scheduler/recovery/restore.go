@@ -26,6 +26,7 @@ type restoreCall struct {
 	*Manager
 	rollback catalog.Rollback
 	isForced bool
+	asCopy   bool
 }
 
 // TryBeginRestore reserves the memory of a second catalog until EndRestore. It fails while that is in use.
@@ -40,9 +41,14 @@ func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, 
 		if rollback.Backup.ClusterID() == m.driver.GetClusterID() {
 			return nil, catalog.Errorf(catalog.Conflict, "nothing was restored: the backup is of this cluster, %q, and --as-copy fills another", m.driver.GetClusterID())
 		}
-		rollback.Backup.BecomeCopy(schedulercore.NewClusterID())
+		// A repetition keeps the ID, to which the copy's nodes are bound.
+		clusterID, sourceID, number := m.driver.GetClusterID(), rollback.Backup.ClusterID(), rollback.Backup.LastNumber()
+		if !schedulercore.IsCopyClusterID(clusterID, sourceID, number) {
+			clusterID = schedulercore.NewCopyClusterID(sourceID, number)
+		}
+		rollback.Backup.BecomeCopy(clusterID)
 	}
-	call := &restoreCall{m, rollback, isForced}
+	call := &restoreCall{m, rollback, isForced, asCopy}
 	restoreBackup := call.rollBackDatasets
 	if rollback.Backup.ClusterID() != m.driver.GetClusterID() {
 		restoreBackup = call.replaceCluster
@@ -88,8 +94,11 @@ func (c *restoreCall) replaceCluster(ctx context.Context) (*pb.RestoreResponse, 
 	_, err := driver.ReadLinearizable(ctx, c.driver, func(view driver.View) (any, error) {
 		current := view.Catalog()
 		if datasetCount := len(slices.Collect(current.Datasets())); datasetCount > 0 {
-			reasons = append(reasons, fmt.Sprintf("the backup is of cluster %q, and would replace cluster %q, which has %s",
-				backup.ClusterID(), current.ClusterID(), english.Plural(datasetCount, "dataset", "")))
+			reasons = append(reasons, fmt.Sprintf("the backup would replace cluster %q, which has %s, by cluster %q, which refuses the present nodes until their data directories are emptied",
+				current.ClusterID(), english.Plural(datasetCount, "dataset", ""), backup.ClusterID()))
+		} else if expected := view.Core.ListExpectedClusterIDs(view.Now); len(expected) > 0 && !c.asCopy && !slices.Contains(expected, backup.ClusterID()) {
+			reasons = append(reasons, fmt.Sprintf("the backup is of cluster %q, and these credentials or nodes have served cluster %q; no later restore undoes its revocations",
+				backup.ClusterID(), expected[0]))
 		}
 		return nil, c.checkReasons(reasons, "restores it nevertheless")
 	})
@@ -149,7 +158,7 @@ func (c *restoreCall) resolveNextEffects(name string) ([]*pb.CatalogEffect, erro
 		if creation, err := view.Catalog().ResolveRollbackDataset(c.rollback, name); creation != nil || err != nil {
 			return []*pb.CatalogEffect{creation}, err
 		}
-		c.rollback.SpareBytes, c.rollback.BlockSizes = listSpareBytes(view)
+		c.rollback.SpareBytes, c.rollback.BlockSizes = listSpareBytes(view, view.Catalog().ListRestoredVersions(c.rollback, name))
 		return view.Catalog().ResolveRollback(c.rollback, name, view.State.Number())
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -16,7 +17,7 @@ import (
 
 // This file computes the fields of a catalog.Rollback that no catalog has.
 
-// restorableFill leaves the planner's headroom for repairs, and a margin for the rounding to whole chunks.
+// restorableFill leaves the planner's headroom for repairs, and a margin.
 const restorableFill = 0.95
 
 // detectFormats returns catalog.Rollback.Formats.
@@ -43,12 +44,21 @@ func (c *restoreCall) detectFormats(ctx context.Context, versions []catalog.Vers
 	return formats, reads.Wait()
 }
 
-// listSpareBytes returns catalog.Rollback.SpareBytes and BlockSizes.
-func listSpareBytes(view driver.View) (spareBytes []int64, blockSizes []uint32) {
+// listSpareBytes returns catalog.Rollback.SpareBytes and BlockSizes for the addition of restored.
+func listSpareBytes(view driver.View, restored []catalog.Version) (spareBytes []int64, blockSizes []uint32) {
+	var largestSize, totalSize int64
+	for _, version := range restored {
+		largestSize, totalSize = max(largestSize, version.Size()), totalSize+version.Size()
+	}
 	byOperator, largestBlockSizes := map[string]int64{}, map[string]uint32{}
 	for worker := range view.State.Workers() {
 		if worker.IsMember() {
-			byOperator[worker.Operator()] += max(int64(restorableFill*float64(worker.Spec().GetCapacity()))-worker.Usage().Charges[placement.Listed], 0)
+			byteCount := max(int64(restorableFill*float64(worker.Spec().GetCapacity()))-worker.Usage().Charges[placement.Listed], 0)
+			if byteCount < totalSize {
+				// A worker holds no fraction of a chunk.
+				byteCount -= byteCount % nodeprotocol.GetCopyCharge(worker.Spec(), largestSize)
+			}
+			byOperator[worker.Operator()] += byteCount
 			largestBlockSizes[worker.Operator()] = max(largestBlockSizes[worker.Operator()], worker.Spec().GetBlockSize())
 		}
 	}

@@ -1,6 +1,8 @@
 package schedulercore
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"github.com/google/uuid"
@@ -14,6 +16,38 @@ const timeOrderedVersion = 7
 
 // NewClusterID returns a random ID that records its time.
 func NewClusterID() string { return uuid.Must(uuid.NewV7()).String() }
+
+// NewCopyClusterID is NewClusterID for a copy of the cluster sourceID at the snapshot number. IsCopyClusterID recognizes it.
+func NewCopyClusterID(sourceID string, number uint64) string {
+	return encodeSource(uuid.Must(uuid.NewV7()), sourceID, number).String()
+}
+
+// IsCopyClusterID reports whether NewCopyClusterID has returned clusterID for sourceID and number.
+func IsCopyClusterID(clusterID, sourceID string, number uint64) bool {
+	parsed, err := uuid.Parse(clusterID)
+	return err == nil && parsed == encodeSource(parsed, sourceID, number)
+}
+
+// encodeSource replaces the last five random bytes of id with a hash of the other bytes and the source.
+func encodeSource(id uuid.UUID, sourceID string, number uint64) uuid.UUID {
+	const hashOffset = 11
+	hash := sha256.Sum256(fmt.Appendf(nil, "%x %s %d", id[:hashOffset], sourceID, number))
+	copy(id[hashOffset:], hash[:])
+	return id
+}
+
+// ListExpectedClusterIDs returns the other clusters that these credentials have served, or of which a node has recently been refused.
+func (c *Core) ListExpectedClusterIDs(now time.Duration) (clusterIDs []string) {
+	if former := c.config.FormerClusterID; former != "" && former != c.state.ClusterID() {
+		clusterIDs = append(clusterIDs, former)
+	}
+	for _, node := range []foreignNode{c.foreignGateway, c.provenForeignWorker} {
+		if now < node.expiresAt {
+			clusterIDs = append(clusterIDs, node.clusterID)
+		}
+	}
+	return clusterIDs
+}
 
 func isTimeOrdered(clusterID string) bool {
 	parsed, err := uuid.Parse(clusterID)
