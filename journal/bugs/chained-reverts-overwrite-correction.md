@@ -8,6 +8,6 @@
 
 **Fix.** `change revert X --after R` accepts the stamps of R and of the change that R reverted. Stamps alone would not suffice: if X, a correction and Y wrote the same chunk, only the newest stamp remains. So the leader also reads the history between X and R, and any other change of the keys is a conflict. It goes by IDs, because a checkpoint does not keep the order between unchanged requests and other changes.
 
-**Cost.** That read is limited to 65,536 changes. The history merges a change's ranges into eight, so a scattered change can cause a needless conflict.
+**Cost.** That read is limited to 65,536 changes. The keys of those changes were at first [inexact](chained-revert-undoes-deletion.md).
 
 **Tests.** `TestSeveralRevertsKeepOtherChanges`, `TestJobsThatFollowTheAdviceLoseNoUpdate`.

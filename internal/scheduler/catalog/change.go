@@ -105,7 +105,7 @@ func (c Change) summarizeVersions() {
 	ranges := newKeySet(nil, c.adds, c.removes)
 	if c.isUnchanged() {
 		// Its stamps are its only effect.
-		ranges = c.requestedKeys.subtractSet(c.unstampedKeys)
+		ranges = c.listStampedKeys()
 	}
 	for group := range slices.Chunk(ranges, max((len(ranges)+maxSummaryRanges-1)/maxSummaryRanges, 1)) {
 		c.summary = append(c.summary, keyRange{group[0].start, group[len(group)-1].end})

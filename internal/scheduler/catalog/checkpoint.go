@@ -211,7 +211,7 @@ func (c *Checkpoint) emitDatasets(emit func(*checkpointRecord) bool) {
 func (c *Checkpoint) emitHistory(emit func(*checkpointRecord) bool) {
 	for _, queue := range c.historyQueues {
 		queue.Scan(func(_ uint64, entry historyEntry) bool {
-			encoded := marshalMessage(&pb.EndedChange{Status: entry.decodeStatus(), Contents: entry.contents})
+			encoded := marshalMessage(&pb.EndedChange{Status: entry.decodeStatus(), Contents: entry.contents, StampedKeys: entry.stampedKeys})
 			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_EndedChange{EndedChange: encoded}})
 		})
 	}

@@ -28,11 +28,13 @@ type historyQueue struct {
 	byteCount int
 }
 
-// historyEntry holds a pb.Change and a pb.RevertContents in encoded form, which takes a third of the memory.
+// historyEntry holds a pb.Change, a pb.RevertContents and a pb.StampedKeys in encoded form, which takes a third of the memory.
 type historyEntry struct {
-	id               uint64
-	status, contents []byte
+	id                            uint64
+	status, contents, stampedKeys []byte
 }
+
+func (e historyEntry) countBytes() int { return len(e.status) + len(e.contents) + len(e.stampedKeys) }
 
 func newChangeHistory() changeHistory {
 	return changeHistory{
@@ -54,6 +56,20 @@ func (e historyEntry) decodeStatus() *pb.Change {
 	return status
 }
 
+func (e historyEntry) decodeStampedKeys() *pb.StampedKeys {
+	stamped := &pb.StampedKeys{}
+	_ = proto.Unmarshal(e.stampedKeys, stamped) // recordEndedChange encoded it.
+	return stamped
+}
+
+// listStampedKeys returns all keys for an entry of command version 4: its status omits the empty keys of a replaced range.
+func (e historyEntry) listStampedKeys(status *pb.Change) keySet {
+	if len(e.stampedKeys) == 0 && (len(status.GetRanges()) > 0 || !status.GetUnchanged()) {
+		return keySet{allKeys}
+	}
+	return newKeySet(e.decodeStampedKeys().GetRanges())
+}
+
 func (h *changeHistory) findEntry(id uint64) (historyEntry, bool) {
 	position, _ := h.positions.Get(id)
 	if entry, found := h.altering.entries.Get(position); found {
@@ -63,7 +79,7 @@ func (h *changeHistory) findEntry(id uint64) (historyEntry, bool) {
 }
 
 // addEntry discards the oldest entries above the limits, with their receipts.
-func (h *changeHistory) addEntry(status *pb.Change, contents []byte, limits limits) {
+func (h *changeHistory) addEntry(status *pb.Change, contents, stampedKeys []byte, limits limits) {
 	queue, maxCount := &h.altering, limits.endedChanges
 	if status.GetUnchanged() {
 		queue, maxCount = &h.unchanged, limits.unchangedChanges
@@ -72,30 +88,34 @@ func (h *changeHistory) addEntry(status *pb.Change, contents []byte, limits limi
 	if len(contents) > limits.historyBytes/4 {
 		contents = nil
 	}
-	entry := historyEntry{status.GetId(), marshalMessage(status), contents}
+	entry := historyEntry{status.GetId(), marshalMessage(status), contents, stampedKeys}
 	h.lastPosition++
 	h.positions.Set(entry.id, h.lastPosition)
 	queue.entries.Load(h.lastPosition, entry)
-	queue.byteCount += len(entry.status) + len(entry.contents)
+	queue.byteCount += entry.countBytes()
 	for queue.entries.Len() > maxCount || queue.byteCount > limits.historyBytes {
 		_, oldest, _ := queue.entries.PopMin()
-		queue.byteCount -= len(oldest.status) + len(oldest.contents)
+		queue.byteCount -= oldest.countBytes()
 		h.positions.Delete(oldest.id)
 		h.removeReceipts(oldest.id)
 	}
 }
 
 func (c *Catalog) recordEndedChange(change Change, status *pb.Change) {
+	var stampedKeys []byte
+	if c.CommandVersion() >= 5 && status.GetSnapshot() != 0 {
+		stampedKeys = marshalMessage(&pb.StampedKeys{Ranges: encodeRanges(change.listStampedKeys()), IsPartial: len(change.unstampedKeys) > 0})
+	}
 	for _, id := range change.mergedIDs {
 		merged := proto.CloneOf(status)
 		merged.Id, merged.SupersededBy = id, cmp.Or(status.GetSupersededBy(), change.id)
-		c.history.addEntry(merged, nil, c.limits)
+		c.history.addEntry(merged, nil, stampedKeys, c.limits)
 	}
 	var contents []byte
 	if change.state == pb.ChangeState_CHANGE_STATE_VISIBLE && !change.deletesDataset {
 		contents = change.encodeRevertContents()
 	}
-	c.history.addEntry(status, contents, c.limits)
+	c.history.addEntry(status, contents, stampedKeys, c.limits)
 }
 
 // GetChange returns a new message with the committed status of a change.

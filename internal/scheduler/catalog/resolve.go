@@ -174,7 +174,8 @@ type difference struct {
 	change Change
 	// matched holds the visible chunks of the requested keys.
 	matched []Version
-	// alteredKeys are those whose contents differ or whose object must move, and newChunks the additions with other contents.
+	// alteredKeys are those whose contents differ or whose object must move, and with after_changes also the other
+	// keys that such a request leaves empty. newChunks are the additions with other contents.
 	alteredKeys keySet
 	newChunks   []Version
 	// keptURLCount is the field of pb.Change.
@@ -214,6 +215,10 @@ func (r *resolver) compareWithVisible(requested contents) (result difference, er
 	}
 	change.removes = slices.DeleteFunc(slices.Clone(result.matched), func(version Version) bool { return isKept[version] })
 	result.alteredKeys = newKeySet(nil, result.newChunks, moved, slices.DeleteFunc(slices.Clone(change.removes), func(version Version) bool { return hasTwin[version] }))
+	if len(result.alteredKeys) > 0 && r.isSeenChange != nil && r.request.GetRevertChange() == 0 {
+		// Keys that are already empty would keep an unseen stamp, and later changes could not build on this one's range.
+		result.alteredKeys = joinRanges(slices.Concat(result.alteredKeys, change.requestedKeys.subtractSet(newKeySet(nil, requested.adds))))
+	}
 
 	newer, visitCount := r.listUnseenStamps(change.requestedKeys)
 	r.work += visitCount

@@ -52,10 +52,14 @@ func (r *resolver) selectSeenChanges(requested contents) error {
 	return r.selectOverwrittenStamps(requested.listKeys())
 }
 
-// NeedsBase returns pb.Change.NeedsBase. A repair leaves the stamp of the version that it replaces.
+// NeedsBase returns pb.Change.NeedsBase. A repair leaves the stamp of the version that it replaces,
+// and a deletion those of empty keys that were decided after its base.
 func (c *Catalog) NeedsBase(status *pb.Change) bool {
 	if status.GetState() != pb.ChangeState_CHANGE_STATE_VISIBLE {
 		return false
+	}
+	if entry, _ := c.history.findEntry(status.GetId()); status.GetAddedCount() == 0 && len(status.GetRanges()) > 0 && entry.decodeStampedKeys().GetIsPartial() {
+		return true
 	}
 	stored, _ := c.getStoredChange(status.GetId())
 	version := c.Version(status.GetFirstVersion())
@@ -78,12 +82,19 @@ func (r *resolver) selectOverwrittenStamps(keys keySet) error {
 		return r.newConflict(&pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_INVALID_BASE, Change: revertedID},
 			"over %d changes lie between change %d and change %d"+noEffectText+"; "+readAgainRemedy, maxScannedChanges, revertedID, lastID)
 	}
+	// Unchanged requests stamp keys too, and the history discards them independently of the reverted change.
+	if _, oldest, _ := history.unchanged.entries.Min(); history.unchanged.entries.Len() >= r.catalog.limits.unchangedChanges && oldest.id > revertedID+1 {
+		return r.newConflict(&pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_INVALID_BASE, Change: revertedID},
+			"the history no longer has every request since change %d"+noEffectText+"; "+readAgainRemedy, revertedID)
+	}
 	var found []stampedRange
 	for _, id := range ids {
 		entry, _ := history.findEntry(id)
 		// A failed change has no snapshot.
 		if status := entry.decodeStatus(); !r.isSeenChange[id] && status.GetDataset() == r.dataset.name && status.GetSnapshot() > r.base {
-			for _, common := range newKeySet(status.GetRanges()).intersectWith(keys) {
+			stamped := entry.listStampedKeys(status)
+			r.work += len(stamped)
+			for _, common := range stamped.intersectWith(keys) {
 				found = append(found, stampedRange{common, stamp{status.GetSnapshot(), id}})
 			}
 		}

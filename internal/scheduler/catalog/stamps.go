@@ -13,7 +13,7 @@ import (
 // This file stores the stamp of every key. A visible chunk holds that of its keys, and a
 // deleted range that of empty ones. Any other key was never written.
 
-// stamp is the snapshot that last decided a key. change is for error messages, and zero if unknown.
+// stamp is the snapshot that last decided a key. change is for after_changes and error messages, and zero if unknown.
 type stamp struct{ number, change uint64 }
 
 type stampedRange struct {
@@ -58,10 +58,12 @@ func (d Dataset) listStampsAbove(keys keySet, number uint64) (newer []stampedRan
 	return newer, visitCount
 }
 
+func (c Change) listStampedKeys() keySet { return c.requestedKeys.subtractSet(c.unstampedKeys) }
+
 // stampKeys stamps the requested keys of change with the current commit.
 func (c *Catalog) stampKeys(change Change) {
 	dataset := change.dataset
-	for _, keys := range change.requestedKeys.subtractSet(change.unstampedKeys) {
+	for _, keys := range change.listStampedKeys() {
 		value := stamp{c.takeNumber(), change.id}
 		dataset.clearDeletedRanges(keys)
 		for segment, version := range dataset.iterateSegments(keys) {
@@ -77,7 +79,7 @@ func (c *Catalog) stampKeys(change Change) {
 	}
 	if dataset.deletedRanges.Len() > c.limits.deletedRanges {
 		// Merging a quarter at once amortizes the sort.
-		dataset.mergeDeletedRanges(c.limits.deletedRanges * 3 / 4)
+		dataset.mergeDeletedRanges(c.limits.deletedRanges*3/4, c.CommandVersion())
 	}
 	c.updateDatasetDigest(dataset)
 }
@@ -116,13 +118,15 @@ type mergeCost struct {
 
 // getMergeCost prefers touching ranges, and then the oldest ones below the end of the written keys. Appends
 // need the keys above that end, so ranges there merge last: the closest first, and the lowest gap after all others.
-func (d Dataset) getMergeCost(ranges []stampedRange, index int) mergeCost {
+// From command version 5, so does every range with such keys, because a merge drops the ID that after_changes names.
+func (d Dataset) getMergeCost(ranges []stampedRange, index int, commandVersion uint32) mergeCost {
 	previous, next := ranges[index-1], ranges[index]
 	age := max(previous.stamp.number, next.stamp.number)
+	hasAppendKeys := commandVersion >= 5 && next.end > d.writtenEnd
 	switch {
-	case previous.end == next.start:
+	case previous.end == next.start && !hasAppendKeys:
 		return mergeCost{0, age, index}
-	case next.start <= d.writtenEnd:
+	case next.start <= d.writtenEnd && !hasAppendKeys:
 		return mergeCost{1, age, index}
 	case previous.start > d.writtenEnd:
 		return mergeCost{2, uint64(next.start - previous.end), index}
@@ -131,11 +135,11 @@ func (d Dataset) getMergeCost(ranges []stampedRange, index int) mergeCost {
 }
 
 // mergeDeletedRanges only raises stamps, so it can cause a refusal and never a lost update.
-func (d Dataset) mergeDeletedRanges(targetCount int) {
+func (d Dataset) mergeDeletedRanges(targetCount int, commandVersion uint32) {
 	ranges := d.deletedRanges.Values()
 	costs := make([]mergeCost, len(ranges)-1)
 	for index := range costs {
-		costs[index] = d.getMergeCost(ranges, index+1)
+		costs[index] = d.getMergeCost(ranges, index+1, commandVersion)
 	}
 	slices.SortFunc(costs, func(a, b mergeCost) int {
 		return cmp.Or(a.class-b.class, cmp.Compare(a.value, b.value), a.index-b.index)

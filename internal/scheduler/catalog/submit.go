@@ -107,7 +107,7 @@ func (c *Catalog) checkResolution(change Change, effect *pb.SubmitChange) error 
 		return newStaleError("another change of its keys is pending")
 	}
 	sinceResolution, _ := dataset.listStampsAbove(change.unstampedKeys, effect.GetResolvedNumber())
-	sinceBase, _ := dataset.listStampsAbove(change.requestedKeys.subtractSet(change.unstampedKeys), min(effect.GetBase(), effect.GetResolvedNumber()))
+	sinceBase, _ := dataset.listStampsAbove(change.listStampedKeys(), min(effect.GetBase(), effect.GetResolvedNumber()))
 	if len(sinceResolution)+len(sinceBase) > 0 {
 		return newStaleError("its keys have been decided")
 	}

@@ -3194,7 +3194,9 @@ type EndedChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *Change                `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// An encoded RevertContents, if the change became visible. Only a revert decodes it.
-	Contents      []byte `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
+	Contents []byte `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
+	// From command version 5: an encoded StampedKeys, if the change became visible or was cancelled.
+	StampedKeys   []byte `protobuf:"bytes,501,opt,name=stamped_keys,json=stampedKeys,proto3" json:"stamped_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3243,6 +3245,67 @@ func (x *EndedChange) GetContents() []byte {
 	return nil
 }
 
+func (x *EndedChange) GetStampedKeys() []byte {
+	if x != nil {
+		return x.StampedKeys
+	}
+	return nil
+}
+
+// StampedKeys has exactly the keys that a change has stamped. It is empty only if the change requested no key.
+type StampedKeys struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []*KeyRange            `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Other requested keys kept a stamp that the change had not seen.
+	IsPartial     bool `protobuf:"varint,2,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StampedKeys) Reset() {
+	*x = StampedKeys{}
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StampedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StampedKeys) ProtoMessage() {}
+
+func (x *StampedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StampedKeys.ProtoReflect.Descriptor instead.
+func (*StampedKeys) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *StampedKeys) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *StampedKeys) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 // RevertContents has what a revert needs. Both lists are in key order.
 type RevertContents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3254,7 +3317,7 @@ type RevertContents struct {
 
 func (x *RevertContents) Reset() {
 	*x = RevertContents{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3329,7 @@ func (x *RevertContents) String() string {
 func (*RevertContents) ProtoMessage() {}
 
 func (x *RevertContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3342,7 @@ func (x *RevertContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertContents.ProtoReflect.Descriptor instead.
 func (*RevertContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevertContents) GetAdded() []*KeyRange {
@@ -3309,7 +3372,7 @@ type IdempotencyReceipt struct {
 
 func (x *IdempotencyReceipt) Reset() {
 	*x = IdempotencyReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3384,7 @@ func (x *IdempotencyReceipt) String() string {
 func (*IdempotencyReceipt) ProtoMessage() {}
 
 func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3397,7 @@ func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyReceipt.ProtoReflect.Descriptor instead.
 func (*IdempotencyReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *IdempotencyReceipt) GetKeyHigh() uint64 {
@@ -3377,7 +3440,7 @@ type CallReceipt struct {
 
 func (x *CallReceipt) Reset() {
 	*x = CallReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3452,7 @@ func (x *CallReceipt) String() string {
 func (*CallReceipt) ProtoMessage() {}
 
 func (x *CallReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3465,7 @@ func (x *CallReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReceipt.ProtoReflect.Descriptor instead.
 func (*CallReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CallReceipt) GetCall() *Call {
@@ -3437,7 +3500,7 @@ type CatalogUpload struct {
 
 func (x *CatalogUpload) Reset() {
 	*x = CatalogUpload{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3512,7 @@ func (x *CatalogUpload) String() string {
 func (*CatalogUpload) ProtoMessage() {}
 
 func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3525,7 @@ func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogUpload.ProtoReflect.Descriptor instead.
 func (*CatalogUpload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CatalogUpload) GetUrl() string {
@@ -3522,7 +3585,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3597,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3610,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Roster) GetNames() []string {
@@ -3590,7 +3653,7 @@ type UpdateRoster struct {
 
 func (x *UpdateRoster) Reset() {
 	*x = UpdateRoster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3665,7 @@ func (x *UpdateRoster) String() string {
 func (*UpdateRoster) ProtoMessage() {}
 
 func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3678,7 @@ func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRoster.ProtoReflect.Descriptor instead.
 func (*UpdateRoster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UpdateRoster) GetAdded() []string {
@@ -3931,10 +3994,15 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"merged_ids\x18\x10 \x03(\x04R\tmergedIds\x12!\n" +
 	"\fshared_count\x18\x11 \x01(\rR\vsharedCount\x12%\n" +
 	"\x0eshared_changes\x18\x12 \x03(\x04R\rsharedChanges\x12\x1c\n" +
-	"\twithdrawn\x18\x13 \x01(\bR\twithdrawn\"X\n" +
+	"\twithdrawn\x18\x13 \x01(\bR\twithdrawn\"|\n" +
 	"\vEndedChange\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06status\x12\x1a\n" +
-	"\bcontents\x18\x02 \x01(\fR\bcontents\"x\n" +
+	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\"\n" +
+	"\fstamped_keys\x18\xf5\x03 \x01(\fR\vstampedKeys\"]\n" +
+	"\vStampedKeys\x12/\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x17.chunksched.v1.KeyRangeR\x06ranges\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x02 \x01(\bR\tisPartial\"x\n" +
 	"\x0eRevertContents\x12-\n" +
 	"\x05added\x18\x01 \x03(\v2\x17.chunksched.v1.KeyRangeR\x05added\x127\n" +
 	"\aremoved\x18\x02 \x03(\v2\x1d.chunksched.v1.CatalogVersionR\aremoved\"\x83\x01\n" +
@@ -3984,7 +4052,7 @@ func file_chunksched_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(RootSource)(0),                 // 0: chunksched.v1.RootSource
 	(*CatalogRecord)(nil),           // 1: chunksched.v1.CatalogRecord
@@ -4016,41 +4084,42 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*DeletedRange)(nil),            // 27: chunksched.v1.DeletedRange
 	(*CatalogChange)(nil),           // 28: chunksched.v1.CatalogChange
 	(*EndedChange)(nil),             // 29: chunksched.v1.EndedChange
-	(*RevertContents)(nil),          // 30: chunksched.v1.RevertContents
-	(*IdempotencyReceipt)(nil),      // 31: chunksched.v1.IdempotencyReceipt
-	(*CallReceipt)(nil),             // 32: chunksched.v1.CallReceipt
-	(*CatalogUpload)(nil),           // 33: chunksched.v1.CatalogUpload
-	(*Roster)(nil),                  // 34: chunksched.v1.Roster
-	(*UpdateRoster)(nil),            // 35: chunksched.v1.UpdateRoster
-	(*Dataset)(nil),                 // 36: chunksched.v1.Dataset
-	(*AcceptSchema)(nil),            // 37: chunksched.v1.AcceptSchema
-	(*Settings)(nil),                // 38: chunksched.v1.Settings
-	(*Invitation)(nil),              // 39: chunksched.v1.Invitation
-	(*ClaimInvitation)(nil),         // 40: chunksched.v1.ClaimInvitation
-	(*RecordUsage)(nil),             // 41: chunksched.v1.RecordUsage
-	(*Conflict)(nil),                // 42: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 43: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 44: chunksched.v1.ObjectState
-	(*UsageAccount)(nil),            // 45: chunksched.v1.UsageAccount
-	(*Patch)(nil),                   // 46: chunksched.v1.Patch
-	(ChangePriority)(0),             // 47: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 48: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 49: chunksched.v1.Change
-	(*WorkerContact)(nil),           // 50: chunksched.v1.WorkerContact
+	(*StampedKeys)(nil),             // 30: chunksched.v1.StampedKeys
+	(*RevertContents)(nil),          // 31: chunksched.v1.RevertContents
+	(*IdempotencyReceipt)(nil),      // 32: chunksched.v1.IdempotencyReceipt
+	(*CallReceipt)(nil),             // 33: chunksched.v1.CallReceipt
+	(*CatalogUpload)(nil),           // 34: chunksched.v1.CatalogUpload
+	(*Roster)(nil),                  // 35: chunksched.v1.Roster
+	(*UpdateRoster)(nil),            // 36: chunksched.v1.UpdateRoster
+	(*Dataset)(nil),                 // 37: chunksched.v1.Dataset
+	(*AcceptSchema)(nil),            // 38: chunksched.v1.AcceptSchema
+	(*Settings)(nil),                // 39: chunksched.v1.Settings
+	(*Invitation)(nil),              // 40: chunksched.v1.Invitation
+	(*ClaimInvitation)(nil),         // 41: chunksched.v1.ClaimInvitation
+	(*RecordUsage)(nil),             // 42: chunksched.v1.RecordUsage
+	(*Conflict)(nil),                // 43: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 44: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 45: chunksched.v1.ObjectState
+	(*UsageAccount)(nil),            // 46: chunksched.v1.UsageAccount
+	(*Patch)(nil),                   // 47: chunksched.v1.Patch
+	(ChangePriority)(0),             // 48: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 49: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 50: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 51: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
 	5,  // 1: chunksched.v1.CatalogEffect.initialize:type_name -> chunksched.v1.Initialize
-	36, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
-	36, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
+	37, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
+	37, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
 	7,  // 4: chunksched.v1.CatalogEffect.delete_dataset:type_name -> chunksched.v1.DeleteDataset
 	12, // 5: chunksched.v1.CatalogEffect.submit_change:type_name -> chunksched.v1.SubmitChange
 	9,  // 6: chunksched.v1.CatalogEffect.cancel_change:type_name -> chunksched.v1.CancelChange
 	13, // 7: chunksched.v1.CatalogEffect.fail_change:type_name -> chunksched.v1.FailChange
 	14, // 8: chunksched.v1.CatalogEffect.set_root:type_name -> chunksched.v1.SetRoot
-	37, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
+	38, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
 	15, // 10: chunksched.v1.CatalogEffect.set_object_state:type_name -> chunksched.v1.SetObjectState
-	38, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
+	39, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
 	11, // 12: chunksched.v1.CatalogEffect.revoke_node:type_name -> chunksched.v1.RevokeNode
 	10, // 13: chunksched.v1.CatalogEffect.set_draining:type_name -> chunksched.v1.SetDraining
 	16, // 14: chunksched.v1.CatalogEffect.add_upload:type_name -> chunksched.v1.AddUpload
@@ -4058,59 +4127,60 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	6,  // 16: chunksched.v1.CatalogEffect.forget_uploads:type_name -> chunksched.v1.NameList
 	4,  // 17: chunksched.v1.CatalogEffect.record_outcome:type_name -> chunksched.v1.CallOutcome
 	17, // 18: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
-	35, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
+	36, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
 	18, // 20: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
-	39, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
-	40, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
-	41, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
+	40, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
+	41, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
+	42, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
 	19, // 24: chunksched.v1.CatalogEffect.record_commit_ages:type_name -> chunksched.v1.CommitAges
 	3,  // 25: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	42, // 26: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	38, // 27: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	43, // 26: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	39, // 27: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
 	28, // 28: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
 	25, // 29: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	43, // 30: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	31, // 31: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	43, // 32: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	44, // 33: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	44, // 30: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	32, // 31: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	44, // 32: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	45, // 33: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
 	21, // 34: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
 	24, // 35: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
 	25, // 36: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
 	27, // 37: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
 	28, // 38: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	31, // 39: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	32, // 40: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	33, // 41: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	39, // 42: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
-	45, // 43: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
-	38, // 44: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	34, // 45: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	32, // 39: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	33, // 40: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	34, // 41: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	40, // 42: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
+	46, // 43: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
+	39, // 44: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	35, // 45: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
 	17, // 46: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
 	22, // 47: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
 	23, // 48: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
 	19, // 49: chunksched.v1.CatalogHeader.commit_ages:type_name -> chunksched.v1.CommitAges
-	36, // 50: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	43, // 51: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	37, // 50: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	44, // 51: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 52: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	46, // 53: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	44, // 54: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	47, // 53: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	45, // 54: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
 	26, // 55: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
 	25, // 56: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
-	47, // 57: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	48, // 58: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	48, // 59: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	49, // 60: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	48, // 61: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	25, // 62: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 63: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 64: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	50, // 65: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	50, // 66: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	48, // 57: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	49, // 58: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	49, // 59: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	50, // 60: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	49, // 61: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
+	49, // 62: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	25, // 63: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 64: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 65: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	51, // 66: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	51, // 67: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -4184,7 +4254,7 @@ func file_chunksched_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_catalog_proto_rawDesc), len(file_chunksched_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
