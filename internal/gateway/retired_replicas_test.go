@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -44,7 +43,6 @@ func TestExactSnapshotReadsFromItsRetiredReplica(t *testing.T) {
 }
 
 func TestNewGatewayReadsAnExactSnapshotFromItsRetiredReplica(t *testing.T) {
-	testenv.ExpectFailure(t, "the retired replica was not tried")
 	cluster := fakecluster.New(t, nil)
 	number := cluster.PutChunks(0, 10)
 	retireOnlyWorkingReplica(cluster)

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,8 +55,9 @@ type Cluster struct {
 	contents sync.Map
 
 	// mutex orders the updates of all streams.
-	mutex   sync.Mutex
-	streams map[chan *pb.GatewayUpdate]bool
+	mutex           sync.Mutex
+	streams         map[chan *pb.GatewayUpdate]bool
+	retiredReplicas []*pb.RetiredReplica
 }
 
 // New starts a cluster that runs until the test ends. overrides are cluster settings.
@@ -102,6 +104,15 @@ func (c *Cluster) Publish(delta *pb.SnapshotDelta) uint64 {
 	delta.ProofsRequired = delta.ProofsRequired || c.Snapshot().AreProofsRequired()
 	next, err := c.Snapshot().Advance(delta)
 	require.NoError(c.t, err)
+	for _, chunk := range delta.Chunks {
+		if former := c.Snapshot().Version(chunk.Version); former != nil {
+			for _, id := range former.Replicas {
+				if !slices.Contains(chunk.Replicas, id) {
+					c.retiredReplicas = append(c.retiredReplicas, &pb.RetiredReplica{Version: chunk.Version, Worker: id, RetiredIn: delta.Number})
+				}
+			}
+		}
+	}
 	c.current.Store(next)
 	for stream := range c.streams {
 		stream <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}}

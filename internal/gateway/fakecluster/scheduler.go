@@ -41,6 +41,7 @@ func (s scheduler) StreamGateway(ctx context.Context, stream chunkschedv1connect
 	for page := range s.Snapshot().Pages() {
 		updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}}
 	}
+	updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_RetiredReplicas{RetiredReplicas: &pb.RetiredReplicaList{Replicas: s.retiredReplicas}}}
 	s.streams[updates] = true
 	s.mutex.Unlock()
 

@@ -206,6 +206,8 @@ func (c *Core) Receive(update *pb.GatewayUpdate, now time.Duration) {
 		c.contactAt, c.acknowledgedAt = now, now
 	case *pb.GatewayUpdate_Joins:
 		c.selector.joins.replaceList(message.Joins)
+	case *pb.GatewayUpdate_RetiredReplicas:
+		c.selector.retiredReplicas.recordList(c.current, message.RetiredReplicas, now)
 	case *pb.GatewayUpdate_Heartbeat:
 		err = c.receiveHeartbeat(message.Heartbeat, now)
 	}

@@ -22,7 +22,7 @@ type retiredReplicas struct {
 }
 
 type retiredReplica struct {
-	// worker is the entry of the last snapshot that has listed it.
+	// worker is the entry of the last snapshot that has listed it, or of a later one.
 	worker *snapshot.Worker
 	// retiredIn is the number of the first snapshot without it.
 	retiredIn uint64
@@ -33,9 +33,6 @@ type retiredReplica struct {
 func (r *retiredReplicas) recordDelta(previous *snapshot.Snapshot, delta *pb.SnapshotDelta, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.byVersion == nil {
-		r.byVersion = map[uint64][]retiredReplica{}
-	}
 	for _, chunk := range delta.GetChunks() {
 		former := previous.Version(chunk.GetVersion())
 		if former == nil {
@@ -43,11 +40,33 @@ func (r *retiredReplicas) recordDelta(previous *snapshot.Snapshot, delta *pb.Sna
 		}
 		for _, id := range former.Replicas {
 			if !slices.Contains(chunk.GetReplicas(), id) {
-				retired := retiredReplica{previous.Worker(id), delta.GetNumber(), now + previous.Settings().Retention()}
-				r.byVersion[former.Version], r.versions = append(r.byVersion[former.Version], retired), append(r.versions, former.Version)
+				r.addReplica(former.Version, retiredReplica{previous.Worker(id), delta.GetNumber(), now + previous.Settings().Retention()})
 			}
 		}
 	}
+	r.dropOldest(now)
+}
+
+// recordList takes a list that describes current. Its entries may repeat those of deltas.
+func (r *retiredReplicas) recordList(current *snapshot.Snapshot, list *pb.RetiredReplicaList, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, replica := range list.GetReplicas() {
+		if worker := current.Worker(replica.GetWorker()); worker != nil {
+			r.addReplica(replica.GetVersion(), retiredReplica{worker, replica.GetRetiredIn(), now + current.Settings().Retention()})
+		}
+	}
+	r.dropOldest(now)
+}
+
+func (r *retiredReplicas) addReplica(version uint64, retired retiredReplica) {
+	if r.byVersion == nil {
+		r.byVersion = map[uint64][]retiredReplica{}
+	}
+	r.byVersion[version], r.versions = append(r.byVersion[version], retired), append(r.versions, version)
+}
+
+func (r *retiredReplicas) dropOldest(now time.Duration) {
 	for len(r.versions) > maxRetiredReplicas || len(r.versions) > 0 && now > r.byVersion[r.versions[0]][0].expiresAt {
 		version := r.versions[0]
 		if r.versions, r.byVersion[version] = r.versions[1:], r.byVersion[version][1:]; len(r.byVersion[version]) == 0 {

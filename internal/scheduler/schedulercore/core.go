@@ -127,6 +127,7 @@ type Core struct {
 	olderNode foreignNode
 	// sharedSnapshots are those that gateways get in full, by number.
 	sharedSnapshots []sharedSnapshot
+	retiredReplicas retiredReplicaCache
 	// leader is nil on a follower.
 	leader *leader
 }

@@ -34,6 +34,7 @@ func (c *Core) synchronizeGateway(stream *gatewayStream) {
 	}
 	stream.isSynchronized = true
 	deltas, _, found := c.machine.findDeltas(stream.applied)
+	hasEveryDelta := found
 	if !found {
 		deltas, found = c.acceptOffer(stream)
 	}
@@ -48,6 +49,9 @@ func (c *Core) synchronizeGateway(stream *gatewayStream) {
 		c.output.SendDeltas(stream.id, deltas)
 	}
 	c.pushJoins(stream)
+	if !hasEveryDelta {
+		c.pushRetiredReplicas(stream)
+	}
 }
 
 // acceptOffer confirms the gateway's stored snapshot, or completes its partial one. It returns the deltas that must follow.

@@ -2547,6 +2547,7 @@ type GatewayUpdate struct {
 	//	*GatewayUpdate_AcceptedOffer
 	//	*GatewayUpdate_Fragment
 	//	*GatewayUpdate_Joins
+	//	*GatewayUpdate_RetiredReplicas
 	Update        isGatewayUpdate_Update `protobuf_oneof:"update"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2652,6 +2653,15 @@ func (x *GatewayUpdate) GetJoins() *JoinList {
 	return nil
 }
 
+func (x *GatewayUpdate) GetRetiredReplicas() *RetiredReplicaList {
+	if x != nil {
+		if x, ok := x.Update.(*GatewayUpdate_RetiredReplicas); ok {
+			return x.RetiredReplicas
+		}
+	}
+	return nil
+}
+
 type isGatewayUpdate_Update interface {
 	isGatewayUpdate_Update()
 }
@@ -2686,6 +2696,11 @@ type GatewayUpdate_Joins struct {
 	Joins *JoinList `protobuf:"bytes,7,opt,name=joins,proto3,oneof"`
 }
 
+type GatewayUpdate_RetiredReplicas struct {
+	// Follows the snapshot of a gateway that has not had the deltas which retired them.
+	RetiredReplicas *RetiredReplicaList `protobuf:"bytes,8,opt,name=retired_replicas,json=retiredReplicas,proto3,oneof"`
+}
+
 func (*GatewayUpdate_Welcome) isGatewayUpdate_Update() {}
 
 func (*GatewayUpdate_Delta) isGatewayUpdate_Update() {}
@@ -2700,6 +2715,114 @@ func (*GatewayUpdate_Fragment) isGatewayUpdate_Update() {}
 
 func (*GatewayUpdate_Joins) isGatewayUpdate_Update() {}
 
+func (*GatewayUpdate_RetiredReplicas) isGatewayUpdate_Update() {}
+
+// The replicas of visible versions that earlier snapshots list, and their workers still keep.
+type RetiredReplicaList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      []*RetiredReplica      `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredReplicaList) Reset() {
+	*x = RetiredReplicaList{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredReplicaList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredReplicaList) ProtoMessage() {}
+
+func (x *RetiredReplicaList) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredReplicaList.ProtoReflect.Descriptor instead.
+func (*RetiredReplicaList) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *RetiredReplicaList) GetReplicas() []*RetiredReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type RetiredReplica struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Worker  uint32                 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The first snapshot without it.
+	RetiredIn     uint64 `protobuf:"varint,3,opt,name=retired_in,json=retiredIn,proto3" json:"retired_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredReplica) Reset() {
+	*x = RetiredReplica{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredReplica) ProtoMessage() {}
+
+func (x *RetiredReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredReplica.ProtoReflect.Descriptor instead.
+func (*RetiredReplica) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *RetiredReplica) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RetiredReplica) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *RetiredReplica) GetRetiredIn() uint64 {
+	if x != nil {
+		return x.RetiredIn
+	}
+	return 0
+}
+
 // JoinList names the workers with an engine that have or are building a whole copy of a version that is visible
 // in parts. It is no part of a snapshot, and promises nothing: a gateway tests a copy before it uses it.
 type JoinList struct {
@@ -2711,7 +2834,7 @@ type JoinList struct {
 
 func (x *JoinList) Reset() {
 	*x = JoinList{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2846,7 @@ func (x *JoinList) String() string {
 func (*JoinList) ProtoMessage() {}
 
 func (x *JoinList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2859,7 @@ func (x *JoinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinList.ProtoReflect.Descriptor instead.
 func (*JoinList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *JoinList) GetJoins() []*Join {
@@ -2758,7 +2881,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2893,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2906,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Join) GetVersion() uint64 {
@@ -2818,7 +2941,7 @@ type UpdateFragment struct {
 
 func (x *UpdateFragment) Reset() {
 	*x = UpdateFragment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2953,7 @@ func (x *UpdateFragment) String() string {
 func (*UpdateFragment) ProtoMessage() {}
 
 func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2966,7 @@ func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateFragment.ProtoReflect.Descriptor instead.
 func (*UpdateFragment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateFragment) GetData() []byte {
@@ -2905,7 +3028,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3040,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3053,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -3069,7 +3192,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3204,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3217,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -3154,7 +3277,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3289,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3302,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -3337,7 +3460,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3472,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3485,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -3462,7 +3585,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3597,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3610,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -3581,7 +3704,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3716,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3729,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3716,7 +3839,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +3851,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +3864,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3810,7 +3933,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3945,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3958,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3937,7 +4060,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4072,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4085,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -4030,7 +4153,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4165,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4178,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -4097,7 +4220,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4232,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4245,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -4147,7 +4270,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4159,7 +4282,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4295,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 type ProbeOriginRequest struct {
@@ -4187,7 +4310,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4322,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4335,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -4237,7 +4360,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4249,7 +4372,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +4385,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 // The fields are those of the leader's own check.
@@ -4278,7 +4401,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4413,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4426,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -4344,7 +4467,7 @@ type CountRowsRequest struct {
 
 func (x *CountRowsRequest) Reset() {
 	*x = CountRowsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4479,7 @@ func (x *CountRowsRequest) String() string {
 func (*CountRowsRequest) ProtoMessage() {}
 
 func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4492,7 @@ func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsRequest.ProtoReflect.Descriptor instead.
 func (*CountRowsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CountRowsRequest) GetObject() *ChunkSpec {
@@ -4397,7 +4520,7 @@ type CountRowsResponse struct {
 
 func (x *CountRowsResponse) Reset() {
 	*x = CountRowsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4532,7 @@ func (x *CountRowsResponse) String() string {
 func (*CountRowsResponse) ProtoMessage() {}
 
 func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4545,7 @@ func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsResponse.ProtoReflect.Descriptor instead.
 func (*CountRowsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CountRowsResponse) GetMinCounts() map[string]int64 {
@@ -4451,7 +4574,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4463,7 +4586,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4476,7 +4599,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -4510,7 +4633,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4645,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4658,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -4561,7 +4684,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4696,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4586,7 +4709,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -4632,7 +4755,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +4767,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +4780,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -4871,7 +4994,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0eGatewayMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1c.chunksched.v1.GatewayReportH\x00R\x06reportB\t\n" +
-	"\amessage\"\xb7\x03\n" +
+	"\amessage\"\x87\x04\n" +
 	"\rGatewayUpdate\x122\n" +
 	"\awelcome\x18\x01 \x01(\v2\x16.chunksched.v1.WelcomeH\x00R\awelcome\x124\n" +
 	"\x05delta\x18\x02 \x01(\v2\x1c.chunksched.v1.SnapshotDeltaH\x00R\x05delta\x128\n" +
@@ -4881,8 +5004,16 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"schedulers\x12E\n" +
 	"\x0eaccepted_offer\x18\x05 \x01(\v2\x1c.chunksched.v1.SnapshotOfferH\x00R\racceptedOffer\x12;\n" +
 	"\bfragment\x18\x06 \x01(\v2\x1d.chunksched.v1.UpdateFragmentH\x00R\bfragment\x12/\n" +
-	"\x05joins\x18\a \x01(\v2\x17.chunksched.v1.JoinListH\x00R\x05joinsB\b\n" +
-	"\x06update\"5\n" +
+	"\x05joins\x18\a \x01(\v2\x17.chunksched.v1.JoinListH\x00R\x05joins\x12N\n" +
+	"\x10retired_replicas\x18\b \x01(\v2!.chunksched.v1.RetiredReplicaListH\x00R\x0fretiredReplicasB\b\n" +
+	"\x06update\"O\n" +
+	"\x12RetiredReplicaList\x129\n" +
+	"\breplicas\x18\x01 \x03(\v2\x1d.chunksched.v1.RetiredReplicaR\breplicas\"a\n" +
+	"\x0eRetiredReplica\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x1d\n" +
+	"\n" +
+	"retired_in\x18\x03 \x01(\x04R\tretiredIn\"5\n" +
 	"\bJoinList\x12)\n" +
 	"\x05joins\x18\x01 \x03(\v2\x13.chunksched.v1.JoinR\x05joins\"T\n" +
 	"\x04Join\x12\x18\n" +
@@ -5104,7 +5235,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -5136,60 +5267,62 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*FoundVersion)(nil),            // 27: chunksched.v1.FoundVersion
 	(*GatewayMessage)(nil),          // 28: chunksched.v1.GatewayMessage
 	(*GatewayUpdate)(nil),           // 29: chunksched.v1.GatewayUpdate
-	(*JoinList)(nil),                // 30: chunksched.v1.JoinList
-	(*Join)(nil),                    // 31: chunksched.v1.Join
-	(*UpdateFragment)(nil),          // 32: chunksched.v1.UpdateFragment
-	(*GatewayReport)(nil),           // 33: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),            // 34: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 35: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 36: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 37: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 38: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 39: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 40: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 41: chunksched.v1.LeaderTimers
-	(*WorkerPenalty)(nil),           // 42: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                 // 43: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 44: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 45: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 46: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 47: chunksched.v1.HashObjectRequest
-	(*CountRowsRequest)(nil),        // 48: chunksched.v1.CountRowsRequest
-	(*CountRowsResponse)(nil),       // 49: chunksched.v1.CountRowsResponse
-	(*HashRangeRequest)(nil),        // 50: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),       // 51: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),    // 52: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 53: chunksched.v1.InspectWorkerResponse
-	nil,                             // 54: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 55: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	nil,                             // 56: chunksched.v1.CountRowsResponse.MinCountsEntry
-	nil,                             // 57: chunksched.v1.CountRowsResponse.MaxCountsEntry
-	(*Settings)(nil),                // 58: chunksched.v1.Settings
-	(*WorkerContact)(nil),           // 59: chunksched.v1.WorkerContact
-	(*RelayList)(nil),               // 60: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),            // 61: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 62: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 63: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 64: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 65: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 66: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 67: google.protobuf.Duration
-	(*Dataset)(nil),                 // 68: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 69: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 70: chunksched.v1.Liveness
-	(*Relay)(nil),                   // 71: chunksched.v1.Relay
-	(ObjectState)(0),                // 72: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 73: chunksched.v1.AcceptSchema
+	(*RetiredReplicaList)(nil),      // 30: chunksched.v1.RetiredReplicaList
+	(*RetiredReplica)(nil),          // 31: chunksched.v1.RetiredReplica
+	(*JoinList)(nil),                // 32: chunksched.v1.JoinList
+	(*Join)(nil),                    // 33: chunksched.v1.Join
+	(*UpdateFragment)(nil),          // 34: chunksched.v1.UpdateFragment
+	(*GatewayReport)(nil),           // 35: chunksched.v1.GatewayReport
+	(*VersionReads)(nil),            // 36: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 37: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 38: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 39: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 40: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 41: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 42: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 43: chunksched.v1.LeaderTimers
+	(*WorkerPenalty)(nil),           // 44: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                 // 45: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 46: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 47: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 48: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 49: chunksched.v1.HashObjectRequest
+	(*CountRowsRequest)(nil),        // 50: chunksched.v1.CountRowsRequest
+	(*CountRowsResponse)(nil),       // 51: chunksched.v1.CountRowsResponse
+	(*HashRangeRequest)(nil),        // 52: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),       // 53: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),    // 54: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 55: chunksched.v1.InspectWorkerResponse
+	nil,                             // 56: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 57: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	nil,                             // 58: chunksched.v1.CountRowsResponse.MinCountsEntry
+	nil,                             // 59: chunksched.v1.CountRowsResponse.MaxCountsEntry
+	(*Settings)(nil),                // 60: chunksched.v1.Settings
+	(*WorkerContact)(nil),           // 61: chunksched.v1.WorkerContact
+	(*RelayList)(nil),               // 62: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),            // 63: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 64: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 65: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 66: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 67: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 68: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 69: google.protobuf.Duration
+	(*Dataset)(nil),                 // 70: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 71: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 72: chunksched.v1.Liveness
+	(*Relay)(nil),                   // 73: chunksched.v1.Relay
+	(ObjectState)(0),                // 74: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 75: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	4,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
 	3,  // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	58, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	59, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	60, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	61, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
 	6,  // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
 	3,  // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
 	9,  // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	60, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	62, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
 	9,  // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,  // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	18, // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
@@ -5199,17 +5332,17 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	13, // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	7,  // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	15, // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	61, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	58, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	62, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	63, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	60, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	64, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	16, // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	63, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	64, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	37, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	65, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	66, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	39, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	24, // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	17, // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
 	3,  // 26: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	65, // 27: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	67, // 27: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	20, // 28: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	21, // 29: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	22, // 30: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
@@ -5217,79 +5350,81 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	10, // 32: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
 	0,  // 33: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 34: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	66, // 35: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	37, // 36: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	68, // 35: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	39, // 36: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	27, // 37: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	16, // 38: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
 	2,  // 39: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	33, // 40: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	35, // 40: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
 	5,  // 41: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	35, // 42: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	37, // 42: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
 	8,  // 43: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	7,  // 44: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	4,  // 45: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	32, // 46: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	30, // 47: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
-	31, // 48: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
-	34, // 49: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	67, // 50: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	19, // 51: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	19, // 52: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	19, // 53: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	19, // 54: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	58, // 55: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	68, // 56: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	37, // 57: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	38, // 58: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	36, // 59: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	69, // 60: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	70, // 61: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	71, // 62: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	69, // 63: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	43, // 64: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	18, // 65: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	33, // 66: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	40, // 67: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	72, // 68: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	69, // 69: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	73, // 70: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	54, // 71: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	55, // 72: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	42, // 73: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	63, // 74: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	63, // 75: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	63, // 76: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	56, // 77: chunksched.v1.CountRowsResponse.min_counts:type_name -> chunksched.v1.CountRowsResponse.MinCountsEntry
-	57, // 78: chunksched.v1.CountRowsResponse.max_counts:type_name -> chunksched.v1.CountRowsResponse.MaxCountsEntry
-	63, // 79: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27, // 80: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	71, // 81: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	71, // 82: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11, // 83: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28, // 84: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23, // 85: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25, // 86: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	39, // 87: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	45, // 88: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	47, // 89: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	48, // 90: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	50, // 91: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	52, // 92: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12, // 93: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29, // 94: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24, // 95: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26, // 96: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	44, // 97: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	46, // 98: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	40, // 99: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	49, // 100: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	51, // 101: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	53, // 102: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	93, // [93:103] is the sub-list for method output_type
-	83, // [83:93] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	34, // 46: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	32, // 47: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
+	30, // 48: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
+	31, // 49: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
+	33, // 50: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
+	36, // 51: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	69, // 52: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	19, // 53: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	19, // 54: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	19, // 55: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	19, // 56: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	60, // 57: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	70, // 58: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	39, // 59: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	40, // 60: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	38, // 61: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	71, // 62: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	72, // 63: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	73, // 64: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	71, // 65: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	45, // 66: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	18, // 67: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	35, // 68: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	42, // 69: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	74, // 70: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	71, // 71: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	75, // 72: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	56, // 73: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	57, // 74: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	44, // 75: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	65, // 76: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	65, // 77: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	65, // 78: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	58, // 79: chunksched.v1.CountRowsResponse.min_counts:type_name -> chunksched.v1.CountRowsResponse.MinCountsEntry
+	59, // 80: chunksched.v1.CountRowsResponse.max_counts:type_name -> chunksched.v1.CountRowsResponse.MaxCountsEntry
+	65, // 81: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27, // 82: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	73, // 83: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	73, // 84: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11, // 85: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28, // 86: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23, // 87: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25, // 88: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	41, // 89: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	47, // 90: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	49, // 91: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	50, // 92: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	52, // 93: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	54, // 94: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12, // 95: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29, // 96: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24, // 97: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26, // 98: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	46, // 99: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	48, // 100: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	42, // 101: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	51, // 102: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	53, // 103: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	55, // 104: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	95, // [95:105] is the sub-list for method output_type
+	85, // [85:95] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -5323,16 +5458,17 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_AcceptedOffer)(nil),
 		(*GatewayUpdate_Fragment)(nil),
 		(*GatewayUpdate_Joins)(nil),
+		(*GatewayUpdate_RetiredReplicas)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[33].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[43].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[35].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
