@@ -4,7 +4,7 @@
 // A call fails over between the schedulers, or between the gateways, and is
 // retried until Config.RetryTimeout or the end of its context. A call keeps one
 // ID through those retries, so it takes effect once. A Client never
-// reads a snapshot older than one that it has already seen.
+// reads a snapshot older than one that it has already seen, unless Query.Snapshot names it.
 package client
 
 import (

@@ -379,7 +379,17 @@ components:
         format: {type: string, enum: [jsonl, parquet, zip, opaque], description: Absent while the version has no root.}
         sha256: {$ref: "#/components/schemas/SHA256"}
         url: {type: string, format: uri-reference}
-        replicas: {type: array, description: "Worker names. For a chunk that is still in parts, the holders of the first part.", items: {type: string}}
+        replicas: {type: array, description: "Worker names. For a chunk that is still in parts, the holders of all parts.", items: {type: string}}
+        parts:
+          type: array
+          description: Present while the chunk is in parts. A read needs one holder of each.
+          items:
+            type: object
+            required: [start, end, replicas]
+            properties:
+              start: {$ref: "#/components/schemas/Key"}
+              end: {$ref: "#/components/schemas/Key"}
+              replicas: {type: array, items: {type: string}}
     Problem:
       type: object
       required: [type, title, status, code, detail]

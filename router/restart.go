@@ -31,8 +31,8 @@ func (q *Query) tryStartAnswer() bool {
 
 // RunWithRestart calls run with a query on the same snapshot, and returns its error.
 //
-// The cluster does not repair a replaced version. So if no replica of one answers
-// before any Reader of the query has returned a byte, its Readers fail, and run is
+// The cluster downloads a replaced version again only once its holders are dead. So if none
+// of them answers before any Reader of the query has returned a byte, its Readers fail, and run is
 // called again with a query on the newest snapshot, and no later deadline.
 // run must look its chunks up by key, and return the errors of its Readers.
 func (q *Query) RunWithRestart(ctx context.Context, run func(*Query) error) error {

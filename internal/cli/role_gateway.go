@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
-	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
@@ -58,9 +58,9 @@ After SIGTERM, /readyz fails. The gateway accepts queries until those that were 
 	trustedProxies := flags.StringSlice("trusted-proxy", nil, "`CIDR` or address of a proxy whose --client-header names the client, for limits and logs; repeatable")
 	flags.StringVar(&config.ClientHeader, "client-header", "", "`NAME` of the header in which a trusted proxy passes a client's address or ID (default "+gateway.DefaultClientHeader+")")
 	flags.BoolVar(&config.AccessLog, "access-log", false, "log each API request, with its client, result and size")
-	flags.IntVar(&config.MaxConcurrentQueries, "max-concurrent-queries", gateway.DefaultMaxConcurrentQueries, "answer 429 above `N` requests in progress")
+	flags.IntVar(&config.MaxConcurrentQueries, "max-concurrent-queries", gateway.DefaultMaxConcurrentQueries, "run at most `N` queries; a further one that leaves the queue gets 429")
 	addParsedFlag(flags, &config.MaxQueryBodySize, parsePositiveSize, "max-query-body", "",
-		"`SIZE` limit on the body of a POST query (default "+units.FormatSize(gateway.DefaultMaxQueryBodySize)+")")
+		"`SIZE` limit on the body of a POST query (default "+strconv.Itoa(gateway.DefaultMaxQueryBodySize>>20)+"MiB)")
 	flags.IntVar(&config.MaxIdleConnections, "max-idle-connections", router.DefaultMaxIdleConnections, "keep at most `N` idle connections to workers")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {

@@ -1114,7 +1114,7 @@ type CreateUploadRequest struct {
 	// The MD5 of each part of an earlier response, for a bucket that refuses parts without
 	// a checksum, as with Object Lock.
 	PartMd5 [][]byte `protobuf:"bytes,5,rep,name=part_md5,json=partMd5,proto3" json:"part_md5,omitempty"`
-	// Permits an answer with needs_confirmation, which precedes the write to the archive.
+	// Permits an answer with needs_confirmation, which precedes the write to the archive. It acknowledges nothing: ConfirmUpload does.
 	SkipArchiveWait bool `protobuf:"varint,20,opt,name=skip_archive_wait,json=skipArchiveWait,proto3" json:"skip_archive_wait,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -1760,7 +1760,8 @@ type Change struct {
 	Reverts uint64 `protobuf:"varint,21,opt,name=reverts,proto3" json:"reverts,omitempty"`
 	// It added and removed nothing, so it was visible at once.
 	Unchanged bool `protobuf:"varint,100,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
-	// It is pending, and can no longer fail or be cancelled. It becomes visible once the archive has that decision.
+	// It is pending, and cannot fail or be cancelled while this is set. It becomes visible once the archive
+	// has that decision, unless it loses a floor first, which clears this.
 	Decided bool `protobuf:"varint,101,opt,name=decided,proto3" json:"decided,omitempty"`
 	// Who cancelled it.
 	CancelledBy string `protobuf:"bytes,102,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
@@ -1778,7 +1779,7 @@ type Change struct {
 	KeptUrlCount uint32 `protobuf:"varint,120,opt,name=kept_url_count,json=keptUrlCount,proto3" json:"kept_url_count,omitempty"`
 	// In the answer to GetChange or a submission: id in after_changes does not permit a change of its keys, as after a restore or a repair.
 	NeedsBase bool `protobuf:"varint,121,opt,name=needs_base,json=needsBase,proto3" json:"needs_base,omitempty"`
-	// The cluster that issued id. Schedulers that have lost all disks issue the same IDs again.
+	// The cluster that issued id. A new cluster, as after the loss of the archive and all disks, issues the same IDs.
 	ClusterId     string `protobuf:"bytes,30,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
