@@ -33,11 +33,16 @@ func (c *checker) getBaseBounds(j *job, slots slotRange) (lowest, highest uint64
 		for slot := max(j.Slots.From, slots.From); slot < min(j.Slots.To, slots.To); slot++ {
 			w := c.findWrite(slot, j.Base)
 			if w.content == (chunk{}) {
-				return 0, j.Base
+				lowest = 0
+				continue
 			}
-			lowest = min(lowest, w.change.visibleFrom)
+			lowest, highest = min(lowest, w.change.visibleFrom), max(highest, w.change.visibleFrom)
 		}
-		return lowest, j.Base
+		if c.IsUpgrade {
+			// A leader of v0.3.0 checks only the versions.
+			highest = j.Base
+		}
+		return lowest, highest
 	default:
 		return j.Base, j.Base
 	}
@@ -46,7 +51,7 @@ func (c *checker) getBaseBounds(j *job, slots slotRange) (lowest, highest uint64
 func (c *checker) checkWrites() {
 	for slot, writes := range c.writes {
 		for index, w := range writes[1:] {
-			_, base := c.getBaseBounds(w.change.job, w.change.slots)
+			_, base := c.getBaseBounds(w.change.job, slotRange{slot, slot + 1})
 			previous := writes[index].change
 			c.checkRule(ruleLostUpdate, previous.visibleFrom <= base, "in slot %d, %v overwrote %v", slot, w.change, previous)
 		}

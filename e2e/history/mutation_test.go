@@ -94,6 +94,10 @@ func TestEachCheckCanFail(t *testing.T) {
 			h.addJob(50, 40, stateVisible).Chunks = nil
 			h.addJob(55, 0, stateVisible)
 		}},
+		{"expected version permits deleted keys", ruleLostUpdate, func(h *history) {
+			h.addJob(50, 40, stateVisible).Chunks = nil
+			h.addJob(55, 50, stateVisible).Arguments = " --expect 1"
+		}},
 		{"delayed forced request", ruleLostUpdate, func(h *history) {
 			h.Jobs[1].IsForced, h.Attempts[1].interval = true, buildInterval(5)
 			h.Snapshots = append(h.Snapshots, numberReport{buildInterval(6), 5})
