@@ -114,13 +114,17 @@ func (c *Client) checkImportedChunks(ctx context.Context, dataset string, chunks
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentBatches)
+	// previous repeats the last chunk of a batch in the next, whose schemas may depend on it. The rows of a correction are compared only once.
+	var previous []*pb.ChunkSpec
 	for len(chunks) > 0 && ctx.Err() == nil {
 		count := min(checkBatchSize, len(chunks))
 		for count < len(chunks) && connectsChunks(chunks[count-1], chunks[count]) {
 			count++
 		}
-		batch := chunks[:count]
-		chunks = chunks[count:]
+		batch, last := slices.Concat(previous, chunks[:count]), chunks[count-1]
+		if chunks, previous = chunks[count:], nil; len(replacement.SelectOverlapping(corrected, last.Start, last.End)) == 0 {
+			previous = []*pb.ChunkSpec{last}
+		}
 		group.Go(func() error { return c.checkChunks(ctx, dataset, batch, nil, options) })
 	}
 	if err := group.Wait(); err != nil || len(chunks) == 0 {

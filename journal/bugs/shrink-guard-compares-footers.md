@@ -10,6 +10,6 @@
 
 **Regression.** Another tester moved the leadership to v0.4.0 while a truncated correction was pending, and 10 rows replaced 1,000: that release compares only bytes, at the submission. So the leader compares the rows before it accepts a change that has under half the bytes, and refuses the change if they are unreadable.
 
-**Cost.** That comparison must fit in the call's timeout, so a merge or recompression of hundreds of chunks can need `--allow-shrink`. A truncated file with over half the bytes fails after its submission, and a leader of v0.4.0 publishes it, as before. JSON Lines is still compared by bytes, since counting its rows needs a whole read. A dry run does not compare the chunks of one import with each other.
+**Cost.** That comparison must fit in the call's timeout, so a merge or recompression of hundreds of chunks can need `--allow-shrink`. A truncated file with over half the bytes fails after its submission, and a leader of v0.4.0 publishes it, as before. JSON Lines is still compared by bytes, since counting its rows needs a whole read.
 
 **Tests.** `TestShrinkGuardComparesTheRowsOfParquet`, `TestPutCannotEmptyASmallTable`, `TestParquetWithUnderHalfTheBytesIsPendingOnlyAfterItsRowsHavePassed`.

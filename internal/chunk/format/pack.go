@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	// A local file header has the length of the name at zipNameLengthOffset, and is followed by the name and the extra fields.
 	zipNameLengthOffset, zipHeaderSize = 26, 30
 	packBufferSize                     = 256 << 10
+	// maxPackedTableSize is origin.MaxObjectSize.
+	maxPackedTableSize = 1 << 40
 )
 
 func hasTablesSignature(prefix []byte) bool {
@@ -80,12 +84,15 @@ func packTable(archive *zip.Writer, table Table, directory fs.FS, fileName strin
 	if len(prefix) == 0 && TrimCompressionExtension(fileName) != fileName {
 		return errors.New("it is truncated: a compressed file has a header, even if it has no rows")
 	}
-	content := io.NopCloser(buffered)
+	content := &io.LimitedReader{R: buffered, N: maxPackedTableSize}
 	if table.Format == JSONLines && IsCompressed(prefix) {
-		if content, err = NewDecompressor(buffered, prefix); err != nil {
+		decompressor, err := NewDecompressor(buffered, prefix)
+		if err != nil {
 			return err
 		}
-		defer content.Close()
+		defer decompressor.Close()
+		// A small file of other contents can expand to fill the disk.
+		content.R = io.TeeReader(decompressor, rows.NewSyntaxValidator())
 	}
 	member, err := archive.CreateHeader(&zip.FileHeader{
 		Name: table.GetFileName(), Method: zip.Store, Extra: []byte(tablesSignature), Modified: time.Date(1980, time.January, 1, 0, 0, 0, 0, time.UTC),
@@ -93,7 +100,8 @@ func packTable(archive *zip.Writer, table Table, directory fs.FS, fileName strin
 	if err != nil {
 		return err
 	}
-	// The wrapper hides WriteTo, which would copy in blocks of 32 KiB.
-	_, err = io.CopyBuffer(member, struct{ io.Reader }{content}, make([]byte, packBufferSize))
+	if _, err = io.CopyBuffer(member, content, make([]byte, packBufferSize)); err == nil && content.N == 0 {
+		return fmt.Errorf("it reaches the limit of an upload, %d bytes", int64(maxPackedTableSize))
+	}
 	return err
 }

@@ -21,6 +21,23 @@ func (s TableSizes) AddChunk(chunk *pb.ChunkSpec, sizes map[string]int64) {
 	}
 }
 
+// AddRowCounts is AddChunk for the rows of all tables. It omits the extensions, because a correction
+// can convert a table. sizes is the result of format.ReadTableSizes, and jsonRowCounts is by file name too.
+func (s TableSizes) AddRowCounts(chunk *pb.ChunkSpec, sizes, jsonRowCounts map[string]int64) {
+	counts := map[string]int64{}
+	for fileName, size := range sizes {
+		if format.GetByExtension(fileName) == format.Parquet {
+			counts[getTableName(fileName)] = size
+		}
+	}
+	for fileName, count := range jsonRowCounts {
+		counts[getTableName(fileName)] = count
+	}
+	s.AddChunk(chunk, counts)
+}
+
+func getTableName(fileName string) string { return strings.TrimSuffix(fileName, path.Ext(fileName)) }
+
 // IsEmpty reports whether no table has a row.
 func (s TableSizes) IsEmpty() bool {
 	for _, chunks := range s {
@@ -34,7 +51,7 @@ func (s TableSizes) IsEmpty() bool {
 // CompareWith returns an ErrShrink for the first table that has a Shrinkage. A missing table is a change of the schema instead.
 func (s TableSizes) CompareWith(former TableSizes) error { return s.compareTables(former, false) }
 
-// CompareRowsWith is CompareWith for sizes that count the rows of JSON Lines too.
+// CompareRowsWith is CompareWith for the results of AddRowCounts.
 func (s TableSizes) CompareRowsWith(former TableSizes) error { return s.compareTables(former, true) }
 
 func (s TableSizes) compareTables(former TableSizes, areRowCounts bool) error {
@@ -47,7 +64,11 @@ func (s TableSizes) compareTables(former TableSizes, areRowCounts bool) error {
 		if areRowCounts || format.GetByExtension(fileName) == format.Parquet {
 			err = fmt.Errorf("only %.0f rows would replace all %.0f rows of the keys %d:%d, so %w", found.NewBytes, found.FormerBytes, found.Start, found.End, ErrShrink)
 		}
-		if name := strings.TrimSuffix(fileName, path.Ext(fileName)); name != "" {
+		name := fileName
+		if !areRowCounts {
+			name = getTableName(fileName)
+		}
+		if name != "" {
 			return fmt.Errorf("table %q: %w", name, err)
 		}
 		return err

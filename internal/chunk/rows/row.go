@@ -81,20 +81,28 @@ func findKey(row []byte, keyField string) (int64, error) {
 
 // parseRow decides on any row, and names the defect of an invalid one.
 func parseRow(row []byte, keyField string) (int64, error) {
+	if err := checkSyntax(row); err != nil {
+		return 0, err
+	}
+	return parseKey(row, keyField, true)
+}
+
+// checkSyntax requires that a trimmed, non-empty line is a JSON object.
+func checkSyntax(row []byte) error {
 	// gjson is faster but recurses without a limit, so it gets only rows that
 	// are too short to exceed maxNestingDepth.
 	if len(row) > maxNestingDepth || !gjson.ValidBytes(row) {
 		if !json.Valid(row) {
-			return 0, fmt.Errorf("invalid JSON %s: %w", quoteExcerpt(string(row)), json.Unmarshal(row, new(json.RawMessage)))
+			return fmt.Errorf("invalid JSON %s: %w", quoteExcerpt(string(row)), json.Unmarshal(row, new(json.RawMessage)))
 		}
 	}
 	if row[0] != '{' {
-		return 0, fmt.Errorf("expected a JSON object, got %s", quoteExcerpt(string(row)))
+		return fmt.Errorf("expected a JSON object, got %s", quoteExcerpt(string(row)))
 	}
 	if !utf8.Valid(row) {
-		return 0, errors.New("the text is not valid UTF-8")
+		return errors.New("the text is not valid UTF-8")
 	}
-	return parseKey(row, keyField, true)
+	return nil
 }
 
 // parseKey returns the top-level field keyField of a valid JSON object. Parsers

@@ -40,7 +40,9 @@ type Validator struct {
 	index     Index
 	err       error
 
-	prescanner prescanner
+	// ignoresKeys leaves the index without entries.
+	ignoresKeys bool
+	prescanner  prescanner
 }
 
 // Validate reads an object to its end through a Validator.
@@ -66,6 +68,11 @@ func NewValidator(chunk *pb.ChunkSpec, keyField string) *Validator {
 	}
 }
 
+// NewSyntaxValidator returns a writer that checks JSON Lines whose key field is not known. It does not check an unfinished line's syntax.
+func NewSyntaxValidator() io.Writer {
+	return &Validator{format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES, ignoresKeys: true}
+}
+
 // Write consumes the next bytes. From the first invalid line on, it returns a *LineError.
 func (v *Validator) Write(data []byte) (int, error) {
 	remaining := data
@@ -77,7 +84,11 @@ func (v *Validator) Write(data []byte) (int, error) {
 		}
 		v.resolveFormat()
 	}
-	v.consumeInParallel(remaining)
+	if v.ignoresKeys {
+		v.consumeBytes(remaining)
+	} else {
+		v.consumeInParallel(remaining)
+	}
 	if v.err != nil {
 		return 0, v.err
 	}
@@ -155,6 +166,9 @@ func (v *Validator) consumeLine(line []byte) {
 }
 
 func (v *Validator) addRow(row []byte) error {
+	if v.ignoresKeys {
+		return checkSyntax(row)
+	}
 	index := &v.index
 	key, err := v.prescanner.takeKey(row, index.KeyField)
 	switch {

@@ -51,21 +51,10 @@ func (s *apiService) CheckChunks(ctx context.Context, request *pb.CheckChunksReq
 	}
 	ctx, cancel := reserveAnswerTime(ctx)
 	defer cancel()
-	failures := make([]error, len(checks))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentChunkChecks)
-	for index, check := range checks {
-		group.Go(func() (err error) {
-			if description := request.GetDescription(); description != nil {
-				err = s.objects.CheckDescription(ctx, check, description)
-			} else if err = s.objects.CheckTables(ctx, check, &pb.ObjectReport{}); err != nil {
-				err = fmt.Errorf("chunk %d:%d: %w", check.Spec.GetStart(), check.Spec.GetEnd(), err)
-			}
-			failures[index] = err
-			return nil
-		})
+	schemaHashes, failures := s.runChunkChecks(ctx, checks, request.GetDescription())
+	if cmp.Or(failures...) == nil {
+		_, failures = s.runChunkChecks(ctx, planMutualSchemaCheck(checks, schemaHashes), nil)
 	}
-	_ = group.Wait() // failures has the errors.
 	if index := slices.IndexFunc(failures, objectcheck.IsRefusal); index >= 0 {
 		return nil, catalog.Errorf(catalog.Invalid, "%v", failures[index])
 	}
@@ -73,6 +62,44 @@ func (s *apiService) CheckChunks(ctx context.Context, request *pb.CheckChunksReq
 		return &pb.CheckChunksResponse{UncheckedReason: err.Error()}, nil
 	}
 	return &pb.CheckChunksResponse{}, nil
+}
+
+// runChunkChecks returns the results by the index of the check. description is nil unless it replaces the object.
+func (s *apiService) runChunkChecks(ctx context.Context, checks []schedulercore.ObjectCheck, description *pb.TableDescription) (schemaHashes []uint64, failures []error) {
+	schemaHashes, failures = make([]uint64, len(checks)), make([]error, len(checks))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentChunkChecks)
+	for index, check := range checks {
+		group.Go(func() (err error) {
+			report := &pb.ObjectReport{}
+			if description != nil {
+				err = s.objects.CheckDescription(ctx, check, description)
+			} else if err = s.objects.CheckTables(ctx, check, report); err != nil {
+				err = fmt.Errorf("chunk %d:%d: %w", check.Spec.GetStart(), check.Spec.GetEnd(), err)
+			}
+			schemaHashes[index], failures[index] = report.GetAcceptedSchema().GetSchemaHash(), err
+			return nil
+		})
+	}
+	_ = group.Wait() // failures has the errors.
+	return schemaHashes, failures
+}
+
+// planMutualSchemaCheck compares the chunks for which the catalog has no reference with the first
+// of them, as their submission would. It returns one check that names the first difference, or none.
+func planMutualSchemaCheck(checks []schedulercore.ObjectCheck, schemaHashes []uint64) []schedulercore.ObjectCheck {
+	var first []schedulercore.Reference
+	for index, check := range checks {
+		switch tables := check.Tables; {
+		case !tables.ComparesSchema || len(tables.RemovedSchemas)+len(tables.NeighborSchemas) > 0:
+		case first == nil:
+			first = []schedulercore.Reference{{Spec: check.Spec, SchemaHash: schemaHashes[index]}}
+		case schemaHashes[index] != first[0].SchemaHash:
+			check.Tables = &schedulercore.TableCheck{ComparesSchema: true, NeighborSchemas: first}
+			return []schedulercore.ObjectCheck{check}
+		}
+	}
+	return nil
 }
 
 func (s *apiService) validateChunkCheck(ctx context.Context, request *pb.CheckChunksRequest) error {
@@ -99,7 +126,7 @@ func planChunkChecks(dataset catalog.Dataset, request *pb.CheckChunksRequest) (c
 	// connected compares the sizes of the chunks that overlap the same removed ones.
 	var connected *schedulercore.TableCheck
 	var lastRemoved catalog.Version
-	for _, chunk := range request.GetChunks() {
+	for index, chunk := range request.GetChunks() {
 		name, _, _ := strings.Cut(chunk.GetUrl(), "?")
 		chunk.Format = cmp.Or(chunk.GetFormat(), dataset.GetExpectedFormat(), format.GetByExtension(name))
 		removed := slices.Collect(dataset.IterateVisibleVersions(chunk.GetStart(), chunk.GetEnd()))
@@ -112,7 +139,7 @@ func planChunkChecks(dataset catalog.Dataset, request *pb.CheckChunksRequest) (c
 			StoredChunk: schedulercore.StoredChunk{Spec: chunk, KeyField: dataset.KeyField()}, NeedsRows: !request.GetAllowEmpty(), Tables: tables,
 		})
 		if !request.GetAllowSchemaChange() && !comparesJSONRows {
-			tables.RequireSchema(dataset, chunk.GetStart(), chunk.GetEnd())
+			tables.RequireSchema(dataset, chunk.GetStart(), chunk.GetEnd(), index > 0 && request.GetChunks()[index-1].GetEnd() == chunk.GetStart())
 		}
 		if request.GetAllowShrink() || len(removed) == 0 {
 			continue

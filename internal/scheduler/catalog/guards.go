@@ -15,8 +15,9 @@ type SchemaReferences struct {
 	Removed, Neighbors []Version
 }
 
-// SelectSchemaReferences returns no chunk only if ListSchemaReferences does.
-func (d Dataset) SelectSchemaReferences(start, end int64) (references SchemaReferences) {
+// SelectSchemaReferences returns no chunk only if ListSchemaReferences does. followsAddition
+// means that a chunk of the same request, which the catalog does not have, ends at start.
+func (d Dataset) SelectSchemaReferences(start, end int64, followsAddition bool) (references SchemaReferences) {
 	seenHashes := map[uint64]bool{}
 	for version := range d.IterateVisibleVersions(start, end) {
 		if version.mayHaveSchema() && !seenHashes[version.SchemaHash()] {
@@ -41,6 +42,12 @@ func (d Dataset) SelectSchemaReferences(start, end int64) (references SchemaRefe
 	})
 	adjoining, _ := d.pendingWithSchema.Get(end)
 	addNeighbor(adjoining)
+	// Beside a replaced or adjoining chunk, a distant one counts only as the predecessor in a gap that is being filled.
+	if len(references.Removed) > 0 || slices.ContainsFunc(references.Neighbors, func(neighbor Version) bool { return neighbor.end >= start && neighbor.start <= end }) {
+		references.Neighbors = slices.DeleteFunc(references.Neighbors, func(neighbor Version) bool {
+			return neighbor.start > end || neighbor.end < start && !followsAddition && d.findPendingRange(keySet{{start - 1, start}}, 0).change.IsZero()
+		})
+	}
 	if len(references.Removed)+len(references.Neighbors) == 0 {
 		references.Neighbors = d.ListSchemaReferences(start, end)
 	}
@@ -65,7 +72,7 @@ func (c Change) requireSchemaChecks(allowsChange bool) {
 			continue
 		}
 		version.needsSchemaCheck = !allowsChange && c.reverts == 0
-		if version.needsSchemaCheck && version.SchemaHash() != 0 && !c.dataset.SelectSchemaReferences(version.start, version.end).AreMatchedBy(version.SchemaHash()) {
+		if version.needsSchemaCheck && version.SchemaHash() != 0 && !c.dataset.SelectSchemaReferences(version.start, version.end, false).AreMatchedBy(version.SchemaHash()) {
 			version.setSchemaHash(0)
 		}
 	}

@@ -37,8 +37,8 @@ func (c Change) requireTableChecks() {
 			continue
 		}
 		isComparable := func(version Version) bool {
-			if first.Format() == format.JSONLines {
-				return version.Format() == format.JSONLines
+			if version.Format() == format.JSONLines {
+				return first.Format() == format.JSONLines || first.Format() == format.Parquet
 			}
 			return format.HasSchema(version.Format())
 		}

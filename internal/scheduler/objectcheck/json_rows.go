@@ -17,8 +17,8 @@ import (
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-// This file compares the rows of JSON Lines chunks and tables. Their bytes have passed the same
-// comparison, which has to suffice for a replaced chunk whose object is lost or overwritten.
+// This file compares the rows of JSON Lines chunks and tables, also with those of Parquet. Their bytes have
+// passed the same comparison, which has to suffice for a replaced chunk whose object is lost or overwritten.
 
 // jsonRowComparison reads the chunks of check.Tables.
 type jsonRowComparison struct {
@@ -26,28 +26,29 @@ type jsonRowComparison struct {
 	check   schedulercore.ObjectCheck
 	// description, unless nil, replaces the object of check.Spec.
 	description *pb.TableDescription
+	// addedSizes and removedSizes have the results of format.ReadTableSizes, by the index of the chunk.
+	addedSizes, removedSizes []map[string]int64
 	// progress is nil, or safe for concurrent use.
 	progress io.Writer
 }
 
-// compareJSONRows reads whole objects only if the bounds from their samples allow a shrinkage.
-func (c *Checker) compareJSONRows(ctx context.Context, check schedulercore.ObjectCheck, description *pb.TableDescription) error {
-	if len(check.Tables.RemovedChunks) == 0 || isAnyOverwritten(check.Tables.RemovedChunks, check.Tables.AddedChunks) {
+// compareRows reads whole objects only if the bounds from their samples allow a shrinkage.
+func (r jsonRowComparison) compareRows(ctx context.Context) error {
+	if len(r.check.Tables.RemovedChunks) == 0 {
 		return nil
 	}
-	comparison := jsonRowComparison{checker: c, check: check, description: description}
-	if check.Version != 0 {
+	if r.check.Version != 0 {
 		var mutex sync.Mutex
-		monitor := c.newRateMonitor(check.Version, rateIntervalCycles*c.process.GetSettings().Cycle)
-		comparison.progress = writerFunc(func(data []byte) (int, error) {
+		monitor := r.checker.newRateMonitor(r.check.Version, rateIntervalCycles*r.checker.process.GetSettings().Cycle)
+		r.progress = writerFunc(func(data []byte) (int, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			return monitor.Write(data)
 		})
 	}
-	shrinkErr, err := comparison.compareBounds(ctx, true)
+	shrinkErr, err := r.compareBounds(ctx, true)
 	if err == nil && shrinkErr != nil {
-		shrinkErr, err = comparison.compareBounds(ctx, false)
+		shrinkErr, err = r.compareBounds(ctx, false)
 	}
 	if err != nil {
 		return err
@@ -94,12 +95,11 @@ func (r jsonRowComparison) compareBounds(ctx context.Context, allowsSample bool)
 	}
 	added, removed := replacement.TableSizes{}, replacement.TableSizes{}
 	for index, chunk := range addedChunks {
-		added.AddChunk(chunk, addedCounts[index])
+		added.AddRowCounts(chunk, r.addedSizes[index], addedCounts[index])
 	}
 	for index, reference := range removedChunks {
-		removed.AddChunk(reference.Spec, removedCounts[index])
+		removed.AddRowCounts(reference.Spec, r.removedSizes[index], removedCounts[index])
 	}
-	// compareTableSizes has refused an empty table beside others.
 	if !r.check.NeedsRows && added.IsEmpty() {
 		return nil, nil
 	}

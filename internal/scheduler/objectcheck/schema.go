@@ -119,12 +119,6 @@ func (c *Checker) CheckDescription(ctx context.Context, check schedulercore.Obje
 		if _, err := c.checkSchema(ctx, check.Tables, func() (format.Schema, error) { return schema, nil }); err != nil {
 			return err
 		}
-		if err := c.compareTableSizes(ctx, check, func() (map[string]int64, error) { return description.GetTableSizes(), nil }); err != nil {
-			return err
-		}
 	}
-	if len(description.GetJsonRowCounts()) == 0 {
-		return nil
-	}
-	return c.compareJSONRows(ctx, check, description)
+	return c.compareTables(ctx, check, nil, description)
 }

@@ -68,7 +68,7 @@ func newReferenceError(reference schedulercore.Reference, remedy string, err err
 // CheckTables applies check.Tables to the object of check.Spec, and records what has passed in report.
 func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
 	if check.Spec.GetFormat() == format.JSONLines {
-		err := c.compareJSONRows(ctx, check, nil)
+		err := c.compareTables(ctx, check, nil, nil)
 		report.FootersValid = err == nil
 		return err
 	}
@@ -98,38 +98,37 @@ func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectChe
 			return errNoRows
 		}
 	}
-	if err := c.compareTableSizes(ctx, check, func() (map[string]int64, error) { return format.ReadTableSizes(file, chunkFormat) }); err != nil {
+	if err := c.compareTables(ctx, check, file, nil); err != nil {
 		return err
-	}
-	if chunkFormat == format.Zip {
-		if err := c.compareJSONRows(ctx, check, nil); err != nil {
-			return err
-		}
 	}
 	report.FootersValid, report.JsonTablesValid = tables.ValidatesKeys, tables.ValidatesKeys && tables.ReadsJSONTables
 	report.AcceptedSchema = &pb.AcceptSchema{Version: check.Version, SchemaHash: hash, HadReferences: len(tables.RemovedSchemas)+len(tables.NeighborSchemas) > 0}
 	return nil
 }
 
-// compareTableSizes applies the rule of package replacement to each table of the added chunks. readOwnSizes is for check.Spec.
-func (c *Checker) compareTableSizes(ctx context.Context, check schedulercore.ObjectCheck, readOwnSizes func() (map[string]int64, error)) error {
+// compareTables applies the rule of package replacement to each table of the added chunks: to the sizes of those that
+// keep their format, and then to the rows. A Parquet or ZIP chunk in check.Spec needs its file or its description.
+func (c *Checker) compareTables(ctx context.Context, check schedulercore.ObjectCheck, file *io.SectionReader, description *pb.TableDescription) error {
 	addedChunks, removedChunks := check.Tables.AddedChunks, check.Tables.RemovedChunks
 	if isAnyOverwritten(removedChunks, addedChunks) {
-		// Only the catalog still describes such a chunk, and it has no row count.
-		if shrinkages := check.Tables.CompareBytes(); len(shrinkages) > 0 {
+		// Only the catalog still describes such a chunk, and it has no row count. The resolver has compared the bytes of JSON Lines.
+		if shrinkages := check.Tables.CompareBytes(); len(shrinkages) > 0 && check.Spec.GetFormat() != format.JSONLines {
 			return shrinkages[0].BuildError()
 		}
 		return nil
 	}
 	addedSizes, removedSizes := make([]map[string]int64, len(addedChunks)), make([]map[string]int64, len(removedChunks))
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, readContext := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentTableReads)
 	for index, chunk := range addedChunks {
 		reads.Go(func() (err error) {
-			if chunk.GetStart() == check.Spec.GetStart() {
-				addedSizes[index], err = readOwnSizes()
-			} else if format.HasSchema(chunk.GetFormat()) {
-				addedSizes[index], err = c.readSiblingSizes(ctx, chunk)
+			switch isOwn := chunk.GetStart() == check.Spec.GetStart(); {
+			case isOwn && file != nil:
+				addedSizes[index], err = format.ReadTableSizes(file, check.Spec.GetFormat())
+			case isOwn:
+				addedSizes[index] = description.GetTableSizes()
+			case format.HasSchema(chunk.GetFormat()):
+				addedSizes[index], err = c.readSiblingSizes(readContext, chunk)
 			}
 			return err
 		})
@@ -137,7 +136,7 @@ func (c *Checker) compareTableSizes(ctx context.Context, check schedulercore.Obj
 	for index, reference := range removedChunks {
 		if format.HasSchema(reference.Spec.GetFormat()) {
 			reads.Go(func() (err error) {
-				removedSizes[index], err = readReference(ctx, c, reference, shrinkRemedy, format.ReadTableSizes)
+				removedSizes[index], err = readReference(readContext, c, reference, shrinkRemedy, format.ReadTableSizes)
 				return err
 			})
 		}
@@ -152,10 +151,10 @@ func (c *Checker) compareTableSizes(ctx context.Context, check schedulercore.Obj
 	for index, reference := range removedChunks {
 		removed.AddChunk(reference.Spec, removedSizes[index])
 	}
-	if !check.NeedsRows && added.IsEmpty() {
-		return nil
+	if err := added.CompareWith(removed); err != nil && (check.NeedsRows || !added.IsEmpty()) {
+		return err
 	}
-	return added.CompareWith(removed)
+	return jsonRowComparison{checker: c, check: check, description: description, addedSizes: addedSizes, removedSizes: removedSizes}.compareRows(ctx)
 }
 
 // isAnyOverwritten reports whether one of added has other bytes at the URL of one of removed.

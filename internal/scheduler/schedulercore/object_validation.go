@@ -65,9 +65,9 @@ func DescribeReferences(versions []catalog.Version) (references []Reference) {
 	return references
 }
 
-// RequireSchema sets ComparesSchema and its references, for an addition of [start, end).
-func (c *TableCheck) RequireSchema(dataset catalog.Dataset, start, end int64) {
-	references := dataset.SelectSchemaReferences(start, end)
+// RequireSchema sets ComparesSchema and its references, for an addition of [start, end). See SelectSchemaReferences.
+func (c *TableCheck) RequireSchema(dataset catalog.Dataset, start, end int64, followsAddition bool) {
+	references := dataset.SelectSchemaReferences(start, end, followsAddition)
 	c.ComparesSchema, c.RemovedSchemas, c.NeighborSchemas = true, DescribeReferences(references.Removed), DescribeReferences(references.Neighbors)
 }
 
@@ -79,7 +79,7 @@ func (l *leader) describeTableCheck(task *objectTask) *TableCheck {
 	}
 	check := &TableCheck{ValidatesKeys: !version.WasVisible(), ReadsJSONTables: missing&validationOfJSONTables != 0, StatedSchemaHash: version.SchemaHash()}
 	if version.AwaitsColumnCheck() {
-		check.RequireSchema(l.state.Catalog().DatasetByID(version.Dataset().ID()), version.Start(), version.End())
+		check.RequireSchema(l.state.Catalog().DatasetByID(version.Dataset().ID()), version.Start(), version.End(), false)
 	}
 	if version.NeedsRowCheck() {
 		adds, removes := version.ListConnectedVersions()
