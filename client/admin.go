@@ -129,6 +129,11 @@ func (c *Client) RequestRecovery(ctx context.Context, request *pb.RecoveryReques
 
 // WaiveWorkerMajority lets a recovery publish without a majority of the workers. It reports whether one was waiting for that.
 func (c *Client) WaiveWorkerMajority(ctx context.Context) (bool, error) {
-	response, err := callScheduler(ctx, c, schedulerService.WaiveWorkerMajority, &pb.RecoveryRequest{})
+	response, err := c.RequestWaiver(ctx)
 	return response.GetWasNeeded(), err
+}
+
+// RequestWaiver is WaiveWorkerMajority, and also reports whether that has accepted the loss of changes.
+func (c *Client) RequestWaiver(ctx context.Context) (*pb.RecoveryResponse, error) {
+	return callScheduler(ctx, c, schedulerService.WaiveWorkerMajority, &pb.RecoveryRequest{})
 }

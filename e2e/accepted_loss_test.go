@@ -86,7 +86,7 @@ func TestAcceptedRollbackProtectsItsBackupAndRefusesItsBases(t *testing.T) {
 	w.waitUntilStatusNames("nodes have seen a longer archive")
 	assert.Contains(t, w.runFailingCommand("backup cluster.backup"), "longer archive")
 	assert.Contains(t, w.runFailingCommand("pause deletions"), "not yet durable")
-	w.runCommand("recover")
+	assert.Contains(t, w.runCommand("recover"), "The loss is accepted")
 	w.waitForEpoch(2)
 	assert.Contains(t, w.runFailingCommand("backup cluster.backup"), "has lost")
 	w.runConflictingCommand("chunk delete events --range 0:100 --based-on %d", lostSnapshot)

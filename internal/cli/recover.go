@@ -22,17 +22,19 @@ The former schedulers must have stopped, unless these are a copy with its own --
 	asCopy := command.Flags().Bool("as-copy", false, "make these schedulers a copy of the archive's cluster, with a new cluster ID")
 	return bindClientCommand(command, func(call invocation) error {
 		response, err := call.client.RequestRecovery(call.Context(), &pb.RecoveryRequest{AsCopy: *asCopy})
-		var isWaived bool
+		var waiver *pb.RecoveryResponse
 		if err == nil && !response.GetWasNeeded() {
 			if *asCopy {
 				return errors.New("--as-copy needs schedulers that are waiting for a recovery, and these have a leader")
 			}
-			isWaived, err = call.client.WaiveWorkerMajority(call.Context())
+			waiver, err = call.client.RequestWaiver(call.Context())
 		}
 		if err != nil {
 			return err
 		}
-		result := map[string]bool{"addresses_authorized": response.GetWasNeeded(), "is_copy": response.GetIsCopy(), "worker_majority_waived": isWaived}
+		result := map[string]bool{
+			"addresses_authorized": response.GetWasNeeded(), "is_copy": response.GetIsCopy(), "worker_majority_waived": waiver.GetWasNeeded(), "loss_accepted": waiver.GetAcceptsLoss(),
+		}
 		return call.print(result, func(output table) {
 			switch {
 			case response.GetIsCopy() && !*asCopy:
@@ -40,8 +42,10 @@ The former schedulers must have stopped, unless these are a copy with its own --
 			case response.GetIsCopy():
 				output.addLine("The schedulers become a copy, with a new cluster ID, once two of them run.")
 			case response.GetWasNeeded():
-				output.addLine("The schedulers recover from the archive once two of them run.")
-			case isWaived:
+				output.addLine("The schedulers recover from the archive once two of them run. If it does not continue a data directory, that directory's changes are lost.")
+			case waiver.GetAcceptsLoss():
+				output.addLine("The loss is accepted: acknowledged changes that this archive lacks are lost, and pending changes are cancelled. Repeat them.")
+			case waiver.GetWasNeeded():
 				output.addLine("The recovery continues, even without a majority of the workers.")
 			default:
 				output.addLine("No recovery is waiting for this command.")

@@ -22,9 +22,10 @@ func (s *apiService) AuthorizeRecovery(ctx context.Context, request *pb.Recovery
 func (s *apiService) WaiveWorkerMajority(ctx context.Context, _ *pb.RecoveryRequest) (*pb.RecoveryResponse, error) {
 	return driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (*pb.RecoveryResponse, error) {
 		wasNeeded, err := view.Core.WaiveWorkerMajority(view.Now)
+		response := &pb.RecoveryResponse{WasNeeded: wasNeeded, AcceptsLoss: view.Core.IsLossAccepted()}
 		if wasNeeded {
-			s.process.Logger.Warn("an administrator has waived the majority of the workers", "caller", apicall.GetCaller(ctx).Name)
+			s.process.Logger.Warn("an administrator has waived the majority of the workers", "caller", apicall.GetCaller(ctx).Name, "accepts_loss", response.AcceptsLoss)
 		}
-		return &pb.RecoveryResponse{WasNeeded: wasNeeded}, err
+		return response, err
 	})
 }

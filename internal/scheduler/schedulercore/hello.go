@@ -70,10 +70,14 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	}
 	if epoch, own := nodeprotocol.GetEpoch(hello.GetApplied()), nodeprotocol.GetEpoch(c.state.Number()); epoch > own && !c.namesOtherCluster(hello) {
 		if c.leader != nil {
-			c.leader.observeLostNumber(hello.GetApplied(), now)
+			witness := name
+			if isGateway {
+				witness = gatewayWitness
+			}
+			c.leader.observeLostNumber(witness, hello.GetApplied(), now)
 			evidence := c.verifyEvidence(hello.GetArchiveProof(), hello.GetRevokedNodes())
 			if provenEpoch := nodeprotocol.GetEpoch(evidence.proof.GetEpochStart()); provenEpoch > own {
-				c.leader.recordLostEpoch(provenEpoch, now)
+				c.leader.recordLostEpoch(witness, provenEpoch, now)
 			}
 			c.leader.observeEvidence(evidence)
 		}

@@ -255,7 +255,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		if !l.core.precedesAcceptedLoss(report.GetApplied()) {
 			l.observeArchivedSequence(gatewayWitness, report.GetArchivedSequence())
 		}
-		l.observeLostNumber(report.GetApplied(), now)
+		l.observeLostNumber(gatewayWitness, report.GetApplied(), now)
 		l.receiveGatewayReport(report, now)
 	}
 	for _, report := range batch.GetObjects() {

@@ -49,18 +49,33 @@ func (c *Core) GetRolledBackNumber() uint64 {
 	return min(cmp.Or(stored, c.leader.witnesses.rolledBackNumber), c.leader.witnesses.rolledBackNumber)
 }
 
-// observeLostNumber takes a number that a node has from before this recovery.
-func (l *leader) observeLostNumber(number uint64, now time.Duration) {
+// observeLostNumber takes a number that witness has from before this recovery. Only that of a gateway shows
+// a publication: a worker also stores the epoch of a recovery that has never ended.
+func (l *leader) observeLostNumber(witness string, number uint64, now time.Duration) {
 	epoch, own := nodeprotocol.GetEpoch(number), nodeprotocol.GetEpoch(l.state.Number())
 	if epoch >= own && epoch < own+maxEpochIncrease {
-		l.recordLostEpoch(epoch, now)
+		l.recordLostEpoch(witness, epoch, now)
 	}
 }
 
-func (l *leader) recordLostEpoch(epoch uint64, now time.Duration) {
-	if l.state.IsRestoring() && epoch > l.recovery.nodeEpoch {
+func (l *leader) recordLostEpoch(witness string, epoch uint64, now time.Duration) {
+	if !l.state.IsRestoring() {
+		return
+	}
+	if epoch > nodeprotocol.GetEpoch(l.state.Number()) {
+		l.recovery.refusedWitnesses[witness] = true
+	}
+	if witness == gatewayWitness && !l.state.Catalog().IsRecoveringFromLoss() {
+		l.recovery.isRollbackProven = true
+	}
+	if epoch > l.recovery.nodeEpoch {
 		l.recovery.nodeEpoch, l.recovery.nodeEpochAt = epoch, now
 	}
+}
+
+// isNodeEpochCredible reports whether over a third of the workers that this term has heard have a later epoch.
+func (l *leader) isNodeEpochCredible() bool {
+	return 2*len(l.recovery.refusedWitnesses) > len(l.workers.byName)
 }
 
 // GetLostEpoch returns the epoch that the next seal must exceed although the archive lacks it, or zero.
@@ -73,11 +88,7 @@ func (c *Core) GetLostEpoch() uint64 {
 
 // IsLossAccepted reports whether the next seal must record a lost history, because an administrator has accepted that.
 func (c *Core) IsLossAccepted() bool {
-	if c.leader == nil || c.state.Catalog().IsRecoveringFromLoss() {
-		return false
-	}
-	recovery := &c.leader.recovery
-	return recovery.isRollbackAccepted || c.state.IsRestoring() && recovery.isWaived && recovery.nodeEpoch != 0
+	return c.leader != nil && c.leader.recovery.isRollbackAccepted && !c.state.Catalog().IsRecoveringFromLoss()
 }
 
 // awaitsRevocations reports whether running workers may still return the revocations that followed a backup.
@@ -121,6 +132,8 @@ func (l *leader) isArchiveRolledBack() bool {
 // CheckArchiveIsCurrent fails until the nodes have had the time to reveal a longer archive, whose return would discard every new effect.
 func (c *Core) CheckArchiveIsCurrent() error {
 	l := c.leader
+	// The workers that this epoch refuses have not reported their sequences.
+	awaitsSeal := l != nil && (c.IsLossAccepted() || l.awaitsHigherEpoch() && !c.state.Catalog().IsRecoveringFromLoss())
 	switch {
 	case !c.state.IsRestoring():
 		return nil
@@ -130,8 +143,8 @@ func (c *Core) CheckArchiveIsCurrent() error {
 		return catalog.Errorf(catalog.Unavailable, rollbackAdvice)
 	case c.state.Catalog().IsRecoveringFromLoss() && !l.awaitsRevocations(l.lastTickAt),
 		// A cluster without workers has no majority to wait for, and a running node reports within the timeout.
-		len(l.getRoster()) == 0 && len(l.workers.byName) == 0 && !c.precedesFirstSubmission() && l.lastTickAt-l.startedAt >= l.getFenceTimeout() && !c.IsLossAccepted(),
-		l.recovery.hasMajority && l.lastTickAt-l.recovery.majorityAt >= l.getFenceTimeout() && !c.IsLossAccepted():
+		len(l.getRoster()) == 0 && len(l.workers.byName) == 0 && !c.precedesFirstSubmission() && l.lastTickAt-l.startedAt >= l.getFenceTimeout() && !awaitsSeal,
+		l.recovery.hasMajority && l.lastTickAt-l.recovery.majorityAt >= l.getFenceTimeout() && !awaitsSeal:
 		return nil
 	}
 	return catalog.Errorf(catalog.Unavailable, "the recovery has not yet heard the nodes, which may know of later changes: it waits for %s", cmp.Or(l.recovery.waitingReason, "their reports"))
@@ -145,6 +158,11 @@ func (c *Core) precedesFirstSubmission() bool {
 	return c.config.FormerClusterID == c.state.ClusterID()
 }
 
+// awaitsHigherEpoch reports whether a seal above nodeEpoch is due. Nodes can use up epochs here, so each needs an administrator's command.
+func (l *leader) awaitsHigherEpoch() bool {
+	return l.recovery.nodeEpoch != 0 && (l.state.Catalog().IsEpochFromBackup() || l.recovery.isWaived && l.isNodeEpochCredible())
+}
+
 // findLostHistory returns what the first snapshot waits for because of that history, or "".
 func (l *leader) findLostHistory(now time.Duration) string {
 	if l.isArchiveRolledBack() {
@@ -155,15 +173,13 @@ func (l *leader) findLostHistory(now time.Duration) string {
 	if l.recovery.isRollbackAccepted {
 		return "the seal that records the accepted loss"
 	}
-	isBackup := l.state.Catalog().IsEpochFromBackup()
-	// One node can use up epochs here, so each such seal needs an administrator's command.
-	if l.recovery.nodeEpoch != 0 && (isBackup || l.recovery.isWaived) {
+	if l.awaitsHigherEpoch() {
 		if now-l.recovery.nodeEpochAt >= l.getFenceTimeout() {
 			l.reportLostCommits()
 		}
 		return "an epoch above those of the nodes"
 	}
-	if (isBackup || len(l.getRoster()) == 0) && len(l.workers.byName) == 0 && !l.recovery.hasMajority {
+	if (l.state.Catalog().IsEpochFromBackup() || len(l.getRoster()) == 0) && len(l.workers.byName) == 0 && !l.recovery.hasMajority {
 		return "a worker; to continue without any, run 'chunksched recover'"
 	}
 	return ""

@@ -37,10 +37,12 @@ type recoveryProgress struct {
 	isRollbackProven, isRollbackAccepted bool
 	// repeatedRevocations has the names that this term has revoked on a worker's evidence.
 	repeatedRevocations map[string]bool
-	// nodeEpoch is the highest epoch that a node has from a lost history, if that is not below this one's.
+	// nodeEpoch is the highest epoch that a node has from another recovery, if that is not below this one's.
 	nodeEpoch   uint64
 	nodeEpochAt time.Duration
-	isWaived    bool
+	// refusedWitnesses has the nodes whose epoch is above this one's.
+	refusedWitnesses map[string]bool
+	isWaived         bool
 	// readmitsAdopters is the result of that method for the cycle in flight.
 	readmitsAdopters bool
 	downloads        recoveryDownloads
@@ -48,7 +50,7 @@ type recoveryProgress struct {
 
 func resumeRecovery(timers *pb.LeaderTimers, now time.Duration) recoveryProgress {
 	return recoveryProgress{
-		witnessSequences: map[string]uint64{}, repeatedRevocations: map[string]bool{},
+		witnessSequences: map[string]uint64{}, repeatedRevocations: map[string]bool{}, refusedWitnesses: map[string]bool{},
 		hasMajority: timers.GetRestoreMilliseconds() > 0, majorityAt: resumeTimer(timers.GetRestoreMilliseconds(), now),
 	}
 }
@@ -121,6 +123,10 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 		roster := l.getRoster()
 		// The acceptance of a loss includes the waiver.
 		if count := countNames(roster, l.hasLeftFormerEpoch); len(roster) > 0 && 2*count <= len(roster) && !l.state.Catalog().IsRecoveringFromLoss() {
+			if l.isNodeEpochCredible() {
+				return fmt.Sprintf("a majority of the workers, and has %d of %d, because %d have a later epoch from another recovery; if no former scheduler runs, run 'chunksched recover'",
+					count, len(roster), len(l.recovery.refusedWitnesses))
+			}
 			return fmt.Sprintf("a majority of the workers, and has %d of %d; if the others are lost and no former scheduler runs, run 'chunksched recover'", count, len(roster))
 		}
 		l.recovery.hasMajority, l.recovery.majorityAt = true, step.Now

@@ -22,7 +22,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 				t.registrations = append(t.registrations, report)
 			}
 			if tracker == nil || tracker.session == 0 {
-				l.observeLostNumber(report.GetApplied(), now)
+				l.observeLostNumber(report.GetName(), report.GetApplied(), now)
 			}
 		}
 		return

@@ -5150,7 +5150,9 @@ type RecoveryResponse struct {
 	// False if no recovery was waiting for the call, which then had no effect.
 	WasNeeded bool `protobuf:"varint,1,opt,name=was_needed,json=wasNeeded,proto3" json:"was_needed,omitempty"`
 	// The schedulers become a copy: by as_copy, or because the archive's cluster is running on another archive.
-	IsCopy        bool `protobuf:"varint,2,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	IsCopy bool `protobuf:"varint,2,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// From WaiveWorkerMajority: the changes that the archive lacks count as lost, and pending ones are cancelled.
+	AcceptsLoss   bool `protobuf:"varint,3,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5195,6 +5197,13 @@ func (x *RecoveryResponse) GetWasNeeded() bool {
 func (x *RecoveryResponse) GetIsCopy() bool {
 	if x != nil {
 		return x.IsCopy
+	}
+	return false
+}
+
+func (x *RecoveryResponse) GetAcceptsLoss() bool {
+	if x != nil {
+		return x.AcceptsLoss
 	}
 	return false
 }
@@ -5612,11 +5621,12 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x10replaced_cluster\x18\x03 \x01(\bR\x0freplacedCluster\x12#\n" +
 	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\"*\n" +
 	"\x0fRecoveryRequest\x12\x17\n" +
-	"\aas_copy\x18\x01 \x01(\bR\x06asCopy\"J\n" +
+	"\aas_copy\x18\x01 \x01(\bR\x06asCopy\"m\n" +
 	"\x10RecoveryResponse\x12\x1d\n" +
 	"\n" +
 	"was_needed\x18\x01 \x01(\bR\twasNeeded\x12\x17\n" +
-	"\ais_copy\x18\x02 \x01(\bR\x06isCopy2\xd4\x19\n" +
+	"\ais_copy\x18\x02 \x01(\bR\x06isCopy\x12!\n" +
+	"\faccepts_loss\x18\x03 \x01(\bR\vacceptsLoss2\xd4\x19\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +
