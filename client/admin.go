@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -118,13 +119,23 @@ func (c *Client) CollectOriginPages(ctx context.Context, minAge time.Duration, i
 
 // AuthorizeRecovery lets schedulers recover from an archive that has other addresses. It reports false if they have a leader.
 func (c *Client) AuthorizeRecovery(ctx context.Context) (bool, error) {
-	response, err := c.RequestRecovery(ctx, &pb.RecoveryRequest{})
+	response, err := c.RequestRecovery(ctx)
 	return response.GetWasNeeded(), err
 }
 
-// RequestRecovery is AuthorizeRecovery, and can declare the schedulers to be a copy of the archive's cluster.
-func (c *Client) RequestRecovery(ctx context.Context, request *pb.RecoveryRequest) (*pb.RecoveryResponse, error) {
-	return callScheduler(ctx, c, schedulerService.AuthorizeRecovery, request)
+// RequestRecovery is AuthorizeRecovery, and also reports whether the schedulers become a copy.
+func (c *Client) RequestRecovery(ctx context.Context) (*pb.RecoveryResponse, error) {
+	return callScheduler(ctx, c, schedulerService.AuthorizeRecovery, &pb.RecoveryRequest{})
+}
+
+// DeclareCopy makes the schedulers a copy of their cluster, with a new cluster ID.
+func (c *Client) DeclareCopy(ctx context.Context) (*pb.RecoveryResponse, error) {
+	response, err := callScheduler(ctx, c, schedulerService.DeclareCopy, &pb.RecoveryRequest{})
+	// Only an earlier release must be ready for this call. Its message advises a recovery, which would take over the source's archive.
+	if hasRefusalCode(err, connect.CodeUnimplemented) || err != nil && strings.Contains(err.Error(), `" is not ready: `) {
+		return nil, errCopyUnsupported
+	}
+	return response, err
 }
 
 // WaiveWorkerMajority lets a recovery publish without a majority of the workers. It reports whether one was waiting for that.

@@ -15,6 +15,8 @@ import (
 
 const restoreMessageBytes = 512 << 10
 
+var errCopyUnsupported = errors.New("schedulers of an earlier release cannot become a copy. Nothing was changed; upgrade the copy's schedulers first")
+
 // Backup writes the catalog, identities and settings to destination. After an
 // error, what was written is not a usable backup.
 func (c *Client) Backup(ctx context.Context, destination io.Writer) error {
@@ -96,7 +98,16 @@ func (c *Client) SubmitRestore(ctx context.Context, backup io.Reader, isForced b
 
 // RestoreAsCopy is SubmitRestore for a backup of another cluster, of which this one becomes a copy with a new cluster ID.
 func (c *Client) RestoreAsCopy(ctx context.Context, backup io.Reader, isForced bool) (*pb.RestoreResponse, error) {
-	return c.sendBackup(ctx, backup, isForced, true)
+	response, err := c.sendBackup(ctx, backup, isForced, true)
+	if hasRefusalCode(err, connect.CodeUnimplemented) {
+		return nil, errCopyUnsupported
+	}
+	return response, err
+}
+
+type restoreStream interface {
+	Send(*pb.RestoreRequest) error
+	CloseAndReceive() (*pb.RestoreResponse, error)
 }
 
 func (c *Client) sendBackup(ctx context.Context, backup io.Reader, isForced, asCopy bool) (*pb.RestoreResponse, error) {
@@ -109,7 +120,12 @@ func (c *Client) sendBackup(ctx context.Context, backup io.Reader, isForced, asC
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addresses := c.schedulers.GetAll()
-	stream, err := c.newSchedulerService(addresses[int(c.schedulerIndex.Load())%len(addresses)]).Restore(ctx)
+	var stream restoreStream
+	if service := c.newSchedulerService(addresses[int(c.schedulerIndex.Load())%len(addresses)]); asCopy {
+		stream, err = service.RestoreAsCopy(ctx)
+	} else {
+		stream, err = service.Restore(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +140,7 @@ func (c *Client) sendBackup(ctx context.Context, backup io.Reader, isForced, asC
 		}
 		if err != nil {
 			// An empty message tells the complete backup from an interrupted one.
-			message.Data, message.Force, message.AsCopy = nil, isForced, asCopy
+			message.Data, message.Force = nil, isForced
 			_ = stream.Send(message)
 			break
 		}

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"errors"
-
 	"github.com/spf13/cobra"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -19,14 +17,15 @@ The former schedulers must have stopped, unless these are a copy with its own --
 		Example: "  chunksched recover",
 		Args:    requireArguments(),
 	}
-	asCopy := command.Flags().Bool("as-copy", false, "make these schedulers a copy of the archive's cluster, with a new cluster ID")
+	asCopy := command.Flags().Bool("as-copy", false, "make these schedulers a copy of their cluster, with a new cluster ID")
 	return bindClientCommand(command, func(call invocation) error {
-		response, err := call.client.RequestRecovery(call.Context(), &pb.RecoveryRequest{AsCopy: *asCopy})
+		requestRecovery := call.client.RequestRecovery
+		if *asCopy {
+			requestRecovery = call.client.DeclareCopy
+		}
+		response, err := requestRecovery(call.Context())
 		var waiver *pb.RecoveryResponse
 		if err == nil && !response.GetWasNeeded() {
-			if *asCopy {
-				return errors.New("--as-copy needs schedulers that are waiting for a recovery, and these have a leader")
-			}
 			waiver, err = call.client.RequestWaiver(call.Context())
 		}
 		if err != nil {

@@ -83,8 +83,9 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux.Handle(consensus.PathPrefix, require(s.process.Node.Handler(), pki.RoleScheduler))
 	// Until it is ready, a scheduler may not know that an administrator is revoked. This call reveals no replicated state.
 	mux.Handle(api.SchedulerServiceListSchedulersProcedure, apiHandler)
-	// This one takes the revocations from the archive.
+	// These take the revocations from the archive.
 	mux.Handle(api.SchedulerServiceAuthorizeRecoveryProcedure, apiHandler)
+	mux.Handle(api.SchedulerServiceDeclareCopyProcedure, apiHandler)
 	mux.Handle("/healthz", pki.AnnounceClock(monitoringMux))
 	mux.Handle("/readyz", monitoringMux)
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))

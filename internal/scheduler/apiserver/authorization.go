@@ -18,6 +18,8 @@ type apiRule struct {
 	isReadOnly bool
 	// isLocal means that the call is not forwarded to the leader.
 	isLocal bool
+	// isLeaderOptional means that it is forwarded only if there is a leader.
+	isLeaderOptional bool
 }
 
 // apiRules omits the calls that modify the cluster and need an administrator.
@@ -40,6 +42,7 @@ var apiRules = map[string]apiRule{
 	api.SchedulerServiceGetStatusProcedure:         {isReadOnly: true},
 	api.SchedulerServiceListSchedulersProcedure:    {isLocal: true},
 	api.SchedulerServiceAuthorizeRecoveryProcedure: {isLocal: true},
+	api.SchedulerServiceDeclareCopyProcedure:       {isLeaderOptional: true},
 	api.SchedulerServiceListNodesProcedure:         {isReadOnly: true},
 	api.SchedulerServiceListInvitationsProcedure:   {isReadOnly: true},
 	api.SchedulerServiceGetUsageProcedure:          {isReadOnly: true},

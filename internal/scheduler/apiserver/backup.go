@@ -47,6 +47,18 @@ func (s *apiService) Backup(ctx context.Context, request *pb.BackupRequest, stre
 }
 
 func (s *apiService) Restore(ctx context.Context, stream api.SchedulerServiceRestoreServerStream) (*pb.RestoreResponse, error) {
+	return s.restoreBackup(ctx, stream, false)
+}
+
+func (s *apiService) RestoreAsCopy(ctx context.Context, stream api.SchedulerServiceRestoreAsCopyServerStream) (*pb.RestoreResponse, error) {
+	return s.restoreBackup(ctx, stream, true)
+}
+
+type restoreStream interface {
+	Receive() (*pb.RestoreRequest, error)
+}
+
+func (s *apiService) restoreBackup(ctx context.Context, stream restoreStream, asCopy bool) (*pb.RestoreResponse, error) {
 	if !s.recovery.TryBeginRestore() {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, "another restore is in progress")
 	}
@@ -69,7 +81,7 @@ func (s *apiService) Restore(ctx context.Context, stream api.SchedulerServiceRes
 	if err != nil {
 		return nil, cmp.Or(upload.err, err)
 	}
-	return s.recovery.RestoreBackup(ctx, catalog.Rollback{Backup: backup, Base: base, Author: apicall.GetCaller(ctx).Name}, upload.last.GetForce(), upload.last.GetAsCopy())
+	return s.recovery.RestoreBackup(ctx, catalog.Rollback{Backup: backup, Base: base, Author: apicall.GetCaller(ctx).Name}, upload.last.GetForce(), asCopy)
 }
 
 // claimRestore allows only the first attempt of a restore, and returns the base of its changes.
@@ -87,7 +99,7 @@ func (s *apiService) claimRestore(ctx context.Context, first *pb.RestoreRequest)
 
 // backupReader reads the messages of a restore.
 type backupReader struct {
-	stream       api.SchedulerServiceRestoreServerStream
+	stream       restoreStream
 	messageCount int
 	unread       []byte
 	// last is the empty message that ends the backup.

@@ -60,7 +60,7 @@ func newMessage(descriptor protoreflect.MessageDescriptor) proto.Message {
 // forwards it. It repeats an attempt only if that cannot apply a command twice.
 func (s *apiService) routeToLeader(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		if apicall.IsForwarded(ctx) || apiRules[spec.Procedure].isLocal {
+		if rule := apiRules[spec.Procedure]; apicall.IsForwarded(ctx) || rule.isLocal || rule.isLeaderOptional && s.peers.GetLeaderRoute() == nil {
 			return peers.MarkNotLeader(next(ctx, spec, stream))
 		}
 		replay := &replayStream{ServerStream: stream, first: newMessage(spec.Schema.(protoreflect.MethodDescriptor).Input())}

@@ -44,7 +44,8 @@ func NewHandler(server *connect.Server, extraOptions ...connecthttp.Option) http
 	errorWriter := connecthttp.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// Connect would buffer a message up to the limit before it refuses it.
-		if limit := getMessageLimit(request.URL.Path); request.ContentLength > int64(limit) && request.URL.Path != api.SchedulerServiceRestoreProcedure {
+		isRestore := request.URL.Path == api.SchedulerServiceRestoreProcedure || request.URL.Path == api.SchedulerServiceRestoreAsCopyProcedure
+		if limit := getMessageLimit(request.URL.Path); request.ContentLength > int64(limit) && !isRestore {
 			refusal := connect.Errorf(connect.CodeResourceExhausted, "the request has %d bytes, above the limit of %d MiB", request.ContentLength, limit>>20)
 			_ = errorWriter.Write(writer, request, refusal) // The client is gone.
 			return

@@ -59,6 +59,8 @@ type Recovery struct {
 	IsFounder bool
 	// NewerDiskURLs has the result of Config.GetArchiveURL for each other member whose disk is at least as new as this one.
 	NewerDiskURLs []string
+	// HasNewestLog means that no reachable member's log ends after this node's.
+	HasNewestLog bool
 }
 
 // IsSuperseded reports whether this node has yet to join historyID.
@@ -129,8 +131,9 @@ func (n *Node) Recover(ctx context.Context, seal func(context.Context, *Recovery
 }
 
 func (n *Node) newRecoveryInput(statuses []*nodeStatus) *Recovery {
-	recovery := &Recovery{node: n, Addresses: map[string]string{}, NewerDiskURLs: n.listNewerDiskURLs()}
+	recovery := &Recovery{node: n, Addresses: map[string]string{}, NewerDiskURLs: n.listNewerDiskURLs(), HasNewestLog: true}
 	for _, status := range statuses {
+		recovery.HasNewestLog = recovery.HasNewestLog && !n.store.getLastPosition().isBefore(status.Last)
 		recovery.Addresses[status.Name], recovery.FounderIDs = status.Address, append(recovery.FounderIDs, status.ProcessID)
 		recovery.IsAuthorized, recovery.IsCopy = recovery.IsAuthorized || status.IsRecoveryAuthorized, recovery.IsCopy || status.IsCopy
 	}

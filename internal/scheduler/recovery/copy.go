@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
@@ -15,6 +16,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
 // This file tells the cluster that owns an archive from a copy of it. A copy takes a new
@@ -45,7 +47,7 @@ func checkAddresses(head *archive.Head, recovery *consensus.Recovery) error {
 
 // isAtOtherURL reports whether found is not where its cluster wrote it, or was moving it to.
 func (m *Manager) isAtOtherURL(found *archive.Archive, head *archive.Head, archived *catalog.Catalog) bool {
-	if archived.ArchiveURL() == "" || archived.ArchiveURL() == head.MovedFrom {
+	if archived.ArchiveURL() == "" || archived.ArchiveURL() == head.MovedFrom || archived.ArchiveURL() == found.URL() {
 		return false
 	}
 	source, err := m.archiveLocator.OpenURL(archived.ArchiveURL())
@@ -112,7 +114,7 @@ func (m *Manager) selectCopyTarget(ctx context.Context, found *archive.Archive, 
 	if err != nil {
 		return nil, err
 	}
-	if target.URL() == found.URL() && m.isAtOtherURL(found, head, archived) && !m.isAliasOfSource(ctx, target, archived) {
+	if target.URL() == found.URL() && m.isCopiedArchive(ctx, found, head, archived) {
 		return target, nil
 	}
 	if _, err = target.ReadHead(ctx); errors.Is(err, archive.ErrNotFound) {
@@ -123,14 +125,84 @@ func (m *Manager) selectCopyTarget(ctx context.Context, found *archive.Archive, 
 	return nil, fmt.Errorf("%s is the archive of the copy's source: %s", target.URL(), copyAdvice)
 }
 
-// isAliasOfSource reports whether target is the source's store under another URL. A copy need not reach its source.
-func (m *Manager) isAliasOfSource(ctx context.Context, target *archive.Archive, archived *catalog.Catalog) bool {
-	source, err := m.archiveLocator.OpenURL(archived.ArchiveURL())
-	if err != nil {
+// isCopiedArchive reports whether found is not the source's store, under any URL. A copy need not reach its source.
+func (m *Manager) isCopiedArchive(ctx context.Context, found *archive.Archive, head *archive.Head, archived *catalog.Catalog) bool {
+	recordedURL := archived.ArchiveURL()
+	if recordedURL == "" || recordedURL == head.MovedFrom || recordedURL == found.URL() {
 		return false
 	}
-	isSame, _ := target.IsSameStore(ctx, source)
-	return isSame
+	// With --origin OLD=NEW, recordedURL also leads to found in the source, whose origin has moved.
+	if !m.isAtOtherURL(found, head, archived) && hasArchivedAddresses(head, m.process.GetSchedulerAddresses()) {
+		return false
+	}
+	return !found.WasRecordedAs(ctx, recordedURL)
+}
+
+// archiveCopiedDisk writes this disk's catalog to the configured store, if that is empty, so that a copy needs no access to its source's.
+func (m *Manager) archiveCopiedDisk(ctx context.Context, caller pki.Identity) error {
+	target, err := m.archiveLocator.SelectTarget(ctx, "")
+	if err != nil {
+		return err
+	}
+	if _, err := target.ReadHead(ctx); !errors.Is(err, archive.ErrNotFound) {
+		return err
+	}
+	return m.process.Node.Recover(ctx, func(ctx context.Context, recovery *consensus.Recovery) error {
+		if !recovery.HasNewestLog {
+			return fmt.Errorf("the data directory of %s is older than another scheduler's, which must get this call", m.process.Name)
+		}
+		state, unusableReason := replayDisk(recovery)
+		if unusableReason != nil || state.Catalog().ArchiveURL() == target.URL() {
+			return nil //nolint:nilerr // The archive that the disk names remains as the input.
+		}
+		if state.IsRevoked(caller.Name) {
+			return connect.Errorf(connect.CodePermissionDenied, "%s %v", caller, pki.ErrRevoked)
+		}
+		// Without addresses, no recovery continues this archive unless an administrator asks for it.
+		return writeCopiedArchive(ctx, target, state.Catalog(), m.process.Node.GetSealedHistoryID(), nil)
+	})
+}
+
+// writeCopiedArchive takes ownership of source.
+func writeCopiedArchive(ctx context.Context, target *archive.Archive, source *catalog.Catalog, historyID string, schedulers map[string]string) error {
+	state := archive.State{
+		ClusterID: source.ClusterID(), Epoch: source.Epoch(), History: historyID, Schedulers: schedulers, ArchivedSequence: source.Sequence(), Records: archiver.Records{},
+	}
+	return target.NewWriter().Adopt(ctx, state, driver.NewDetachedCheckpoint(placement.NewFromCatalog(source)))
+}
+
+// CopyRunningCluster makes schedulers that have a leader a copy of their cluster. They restart within a second afterwards.
+func (m *Manager) CopyRunningCluster(ctx context.Context, caller pki.Identity) error {
+	if err := m.restoreSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer m.restoreSlots.Release(1)
+	if _, err := driver.ReadLinearizable(ctx, m.driver, func(view driver.View) (any, error) { return nil, view.Core.CheckCanBecomeCopy(view.Now) }); err != nil {
+		return err
+	}
+	m.process.Logger.Warn("an administrator has declared a copy", "caller", caller.Name)
+	return m.process.Node.Recover(ctx, func(ctx context.Context, recovery *consensus.Recovery) error {
+		found, _, err := m.findArchive(ctx)
+		if err != nil {
+			return connect.NewError(connect.CodeUnavailable, err.Error())
+		}
+		archived, head, err := loadCatalog(ctx, found)
+		switch {
+		case err != nil:
+			return connect.NewError(connect.CodeUnavailable, err.Error())
+		case recovery.IsSuperseded(head.History):
+			return connect.NewError(connect.CodeUnavailable, "the schedulers are about to restart on a sealed archive")
+		case !hasArchivedAddresses(head, recovery.Addresses):
+			return connect.Errorf(connect.CodeFailedPrecondition, "%s is the archive of the copy's source: %s", found.URL(), copyAdvice)
+		}
+		return m.fillArchiveAsCopy(ctx, recovery, found, head, archived)
+	})
+}
+
+func (m *Manager) fillArchiveAsCopy(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, archived *catalog.Catalog) error {
+	archived.BecomeCopy(schedulercore.NewClusterID())
+	_, err := m.fillArchive(ctx, recovery, target, head, archived, nil)
+	return err
 }
 
 // sealAsCopy takes ownership of archived. It only reads found, unless that is the configured store.
@@ -140,15 +212,10 @@ func (m *Manager) sealAsCopy(ctx context.Context, recovery *consensus.Recovery, 
 		return err
 	}
 	if target.URL() != found.URL() {
-		state := archive.State{
-			ClusterID: head.ClusterId, Epoch: head.Epoch, History: head.History, Schedulers: head.Schedulers, ArchivedSequence: head.LastSequence, Records: archiver.Records{},
-		}
 		// The next attempt finds that copy of the archive, and seals it.
-		return target.NewWriter().Adopt(ctx, state, driver.NewDetachedCheckpoint(placement.NewFromCatalog(archived)))
+		return writeCopiedArchive(ctx, target, archived, head.History, head.Schedulers)
 	}
-	archived.BecomeCopy(schedulercore.NewClusterID())
-	_, err = m.fillArchive(ctx, recovery, target, head, archived, nil)
-	return err
+	return m.fillArchiveAsCopy(ctx, recovery, target, head, archived)
 }
 
 // findUploadsOfCopy returns a reason to refuse a backup that a copy with this cluster's ID has made, if restored has that copy's uploads.

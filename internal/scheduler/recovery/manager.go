@@ -79,15 +79,22 @@ func (m *Manager) CheckNoConflict() error {
 // AuthorizeRecovery lets a scheduler without a leader recover from an archive that it would otherwise refuse.
 // It reports whether the schedulers become a copy, which they also do if the archive's cluster is running on another store.
 func (m *Manager) AuthorizeRecovery(ctx context.Context, caller pki.Identity, asCopy bool) (isCopy bool, err error) {
+	if err := m.restoreSlots.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer m.restoreSlots.Release(1)
+	if asCopy {
+		if err := m.archiveCopiedDisk(ctx, caller); connect.CodeOf(err) == connect.CodePermissionDenied {
+			return false, err
+		} else if err != nil {
+			return false, connect.NewError(connect.CodeUnavailable, err.Error())
+		}
+	}
 	found, _, err := m.findArchive(ctx)
 	if err != nil {
 		return false, connect.NewError(connect.CodeUnavailable, err.Error())
 	}
 	// Only the archive knows whether the caller is revoked.
-	if err := m.restoreSlots.Acquire(ctx, 1); err != nil {
-		return false, err
-	}
-	defer m.restoreSlots.Release(1)
 	archived, head, err := loadCatalog(ctx, found)
 	if err != nil {
 		return false, connect.NewError(connect.CodeUnavailable, err.Error())

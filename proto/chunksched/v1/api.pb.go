@@ -4944,8 +4944,6 @@ type RestoreRequest struct {
 	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// In the last message: replaces another cluster that has datasets, and continues although objects cannot be found.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
-	// In the last message: the backup, which must be of another cluster, fills this one under a new cluster ID.
-	AsCopy bool `protobuf:"varint,3,opt,name=as_copy,json=asCopy,proto3" json:"as_copy,omitempty"`
 	// Required in the first message; see SchedulerService. A second attempt is refused.
 	CallId string `protobuf:"bytes,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// In the first message: the cluster_id and snapshot of GetStatus. If they are set, another
@@ -4996,13 +4994,6 @@ func (x *RestoreRequest) GetData() []byte {
 func (x *RestoreRequest) GetForce() bool {
 	if x != nil {
 		return x.Force
-	}
-	return false
-}
-
-func (x *RestoreRequest) GetAsCopy() bool {
-	if x != nil {
-		return x.AsCopy
 	}
 	return false
 }
@@ -5101,9 +5092,7 @@ func (x *RestoreResponse) GetMissingCount() uint32 {
 }
 
 type RecoveryRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// For AuthorizeRecovery: the schedulers are a copy of the archive's cluster, and take a new cluster ID.
-	AsCopy        bool `protobuf:"varint,1,opt,name=as_copy,json=asCopy,proto3" json:"as_copy,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5138,18 +5127,11 @@ func (*RecoveryRequest) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
-func (x *RecoveryRequest) GetAsCopy() bool {
-	if x != nil {
-		return x.AsCopy
-	}
-	return false
-}
-
 type RecoveryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if no recovery was waiting for the call, which then had no effect.
 	WasNeeded bool `protobuf:"varint,1,opt,name=was_needed,json=wasNeeded,proto3" json:"was_needed,omitempty"`
-	// The schedulers become a copy: by as_copy, or because the archive's cluster is running on another archive.
+	// The schedulers become a copy: by DeclareCopy, or because the archive's cluster is running on another archive.
 	IsCopy bool `protobuf:"varint,2,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	// From WaiveWorkerMajority: the changes that the archive lacks count as lost, and pending ones are cancelled.
 	AcceptsLoss   bool `protobuf:"varint,3,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"`
@@ -5606,11 +5588,10 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"checkpoint\x18\x01 \x01(\bR\n" +
 	"checkpoint\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xc9\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xb0\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
-	"\aas_copy\x18\x03 \x01(\bR\x06asCopy\x12\x17\n" +
 	"\acall_id\x18\b \x01(\tR\x06callId\x12.\n" +
 	"\x13observed_cluster_id\x18\t \x01(\tR\x11observedClusterId\x12+\n" +
 	"\x11observed_snapshot\x18\n" +
@@ -5619,14 +5600,13 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12)\n" +
 	"\x10replaced_cluster\x18\x03 \x01(\bR\x0freplacedCluster\x12#\n" +
-	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\"*\n" +
-	"\x0fRecoveryRequest\x12\x17\n" +
-	"\aas_copy\x18\x01 \x01(\bR\x06asCopy\"m\n" +
+	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\"\x11\n" +
+	"\x0fRecoveryRequest\"m\n" +
 	"\x10RecoveryResponse\x12\x1d\n" +
 	"\n" +
 	"was_needed\x18\x01 \x01(\bR\twasNeeded\x12\x17\n" +
 	"\ais_copy\x18\x02 \x01(\bR\x06isCopy\x12!\n" +
-	"\faccepts_loss\x18\x03 \x01(\bR\vacceptsLoss2\xd4\x19\n" +
+	"\faccepts_loss\x18\x03 \x01(\bR\vacceptsLoss2\xf6\x1a\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +
@@ -5664,8 +5644,10 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\vGetSettings\x12!.chunksched.v1.GetSettingsRequest\x1a\".chunksched.v1.GetSettingsResponse\x12]\n" +
 	"\x0eUpdateSettings\x12$.chunksched.v1.UpdateSettingsRequest\x1a%.chunksched.v1.UpdateSettingsResponse\x12G\n" +
 	"\x06Backup\x12\x1c.chunksched.v1.BackupRequest\x1a\x1d.chunksched.v1.BackupResponse0\x01\x12J\n" +
-	"\aRestore\x12\x1d.chunksched.v1.RestoreRequest\x1a\x1e.chunksched.v1.RestoreResponse(\x01\x12T\n" +
-	"\x11AuthorizeRecovery\x12\x1e.chunksched.v1.RecoveryRequest\x1a\x1f.chunksched.v1.RecoveryResponse\x12V\n" +
+	"\aRestore\x12\x1d.chunksched.v1.RestoreRequest\x1a\x1e.chunksched.v1.RestoreResponse(\x01\x12P\n" +
+	"\rRestoreAsCopy\x12\x1d.chunksched.v1.RestoreRequest\x1a\x1e.chunksched.v1.RestoreResponse(\x01\x12T\n" +
+	"\x11AuthorizeRecovery\x12\x1e.chunksched.v1.RecoveryRequest\x1a\x1f.chunksched.v1.RecoveryResponse\x12N\n" +
+	"\vDeclareCopy\x12\x1e.chunksched.v1.RecoveryRequest\x1a\x1f.chunksched.v1.RecoveryResponse\x12V\n" +
 	"\x13WaiveWorkerMajority\x12\x1e.chunksched.v1.RecoveryRequest\x1a\x1f.chunksched.v1.RecoveryResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
@@ -5875,47 +5857,51 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	69,  // 84: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
 	71,  // 85: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
 	73,  // 86: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	75,  // 87: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
-	75,  // 88: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
-	1,   // 89: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,   // 90: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,   // 91: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,   // 92: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	20,  // 93: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	22,  // 94: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
-	25,  // 95: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	15,  // 96: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	10,  // 97: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
-	13,  // 98: chunksched.v1.SchedulerService.CheckChunks:output_type -> chunksched.v1.CheckChunksResponse
-	17,  // 99: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	27,  // 100: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	29,  // 101: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	31,  // 102: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	34,  // 103: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	36,  // 104: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	38,  // 105: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	40,  // 106: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	44,  // 107: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	46,  // 108: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	54,  // 109: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	56,  // 110: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	60,  // 111: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	62,  // 112: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	64,  // 113: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	99,  // 114: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
-	100, // 115: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
-	101, // 116: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
-	102, // 117: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
-	103, // 118: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
-	66,  // 119: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	68,  // 120: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	70,  // 121: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	72,  // 122: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	74,  // 123: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	76,  // 124: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
-	76,  // 125: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
-	89,  // [89:126] is the sub-list for method output_type
-	52,  // [52:89] is the sub-list for method input_type
+	73,  // 87: chunksched.v1.SchedulerService.RestoreAsCopy:input_type -> chunksched.v1.RestoreRequest
+	75,  // 88: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
+	75,  // 89: chunksched.v1.SchedulerService.DeclareCopy:input_type -> chunksched.v1.RecoveryRequest
+	75,  // 90: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
+	1,   // 91: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,   // 92: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,   // 93: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,   // 94: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	20,  // 95: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	22,  // 96: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
+	25,  // 97: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	15,  // 98: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	10,  // 99: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
+	13,  // 100: chunksched.v1.SchedulerService.CheckChunks:output_type -> chunksched.v1.CheckChunksResponse
+	17,  // 101: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	27,  // 102: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	29,  // 103: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	31,  // 104: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	34,  // 105: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	36,  // 106: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	38,  // 107: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	40,  // 108: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	44,  // 109: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	46,  // 110: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	54,  // 111: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	56,  // 112: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	60,  // 113: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	62,  // 114: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	64,  // 115: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	99,  // 116: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
+	100, // 117: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
+	101, // 118: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
+	102, // 119: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
+	103, // 120: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
+	66,  // 121: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	68,  // 122: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	70,  // 123: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	72,  // 124: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	74,  // 125: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	74,  // 126: chunksched.v1.SchedulerService.RestoreAsCopy:output_type -> chunksched.v1.RestoreResponse
+	76,  // 127: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
+	76,  // 128: chunksched.v1.SchedulerService.DeclareCopy:output_type -> chunksched.v1.RecoveryResponse
+	76,  // 129: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
+	91,  // [91:130] is the sub-list for method output_type
+	52,  // [52:91] is the sub-list for method input_type
 	52,  // [52:52] is the sub-list for extension type_name
 	52,  // [52:52] is the sub-list for extension extendee
 	0,   // [0:52] is the sub-list for field type_name

@@ -122,9 +122,15 @@ const (
 	SchedulerServiceBackupProcedure = "/chunksched.v1.SchedulerService/Backup"
 	// SchedulerServiceRestoreProcedure is the procedure name of the SchedulerService's Restore RPC.
 	SchedulerServiceRestoreProcedure = "/chunksched.v1.SchedulerService/Restore"
+	// SchedulerServiceRestoreAsCopyProcedure is the procedure name of the SchedulerService's
+	// RestoreAsCopy RPC.
+	SchedulerServiceRestoreAsCopyProcedure = "/chunksched.v1.SchedulerService/RestoreAsCopy"
 	// SchedulerServiceAuthorizeRecoveryProcedure is the procedure name of the SchedulerService's
 	// AuthorizeRecovery RPC.
 	SchedulerServiceAuthorizeRecoveryProcedure = "/chunksched.v1.SchedulerService/AuthorizeRecovery"
+	// SchedulerServiceDeclareCopyProcedure is the procedure name of the SchedulerService's DeclareCopy
+	// RPC.
+	SchedulerServiceDeclareCopyProcedure = "/chunksched.v1.SchedulerService/DeclareCopy"
 	// SchedulerServiceWaiveWorkerMajorityProcedure is the procedure name of the SchedulerService's
 	// WaiveWorkerMajority RPC.
 	SchedulerServiceWaiveWorkerMajorityProcedure = "/chunksched.v1.SchedulerService/WaiveWorkerMajority"
@@ -376,11 +382,25 @@ var (
 			Procedure:  SchedulerServiceRestoreProcedure,
 		}
 	})
+	schedulerServiceRestoreAsCopySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeClient,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("RestoreAsCopy"),
+			Procedure:  SchedulerServiceRestoreAsCopyProcedure,
+		}
+	})
 	schedulerServiceAuthorizeRecoverySpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("AuthorizeRecovery"),
 			Procedure:  SchedulerServiceAuthorizeRecoveryProcedure,
+		}
+	})
+	schedulerServiceDeclareCopySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("DeclareCopy"),
+			Procedure:  SchedulerServiceDeclareCopyProcedure,
 		}
 	})
 	schedulerServiceWaiveWorkerMajoritySpec = sync.OnceValue(func() connect.Spec {
@@ -447,8 +467,14 @@ type SchedulerServiceClient interface {
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error)
 	Backup(context.Context, *v1.BackupRequest) (SchedulerServiceBackupClientStream, error)
 	Restore(context.Context) (SchedulerServiceRestoreClientStream, error)
+	// RestoreAsCopy is Restore for a backup of another cluster, which fills this one under a new cluster ID.
+	// A repetition keeps that ID. Like DeclareCopy, it is no field of a request, which v0.4.0 would ignore.
+	RestoreAsCopy(context.Context) (SchedulerServiceRestoreAsCopyClientStream, error)
 	// AuthorizeRecovery lets schedulers recover although the archive has other addresses. It is not forwarded, and needs no leader.
 	AuthorizeRecovery(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
+	// DeclareCopy makes the schedulers a copy of their cluster, with a new cluster ID. It needs no leader.
+	// A leader accepts it only for a cluster that v0.3.0 or earlier has created, and only if no node reports to it.
+	DeclareCopy(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
 	// WaiveWorkerMajority lets a recovery publish without a majority of the workers.
 	WaiveWorkerMajority(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
 }
@@ -498,6 +524,36 @@ func (s SchedulerServiceRestoreClientStream) Send(req *v1.RestoreRequest) error 
 // CloseAndReceive closes the request side of the stream and returns the single response message. It
 // reads the stream to completion to release its resources.
 func (s SchedulerServiceRestoreClientStream) CloseAndReceive() (*v1.RestoreResponse, error) {
+	if err := s.stream.CloseSend(); err != nil {
+		return nil, err
+	}
+	var res v1.RestoreResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// SchedulerServiceRestoreAsCopyClientStream is the client stream for the SchedulerService's
+// RestoreAsCopy RPC.
+type SchedulerServiceRestoreAsCopyClientStream struct {
+	stream connect.ClientStream
+}
+
+// SendHeaders opens the stream and flushes the request headers without a message. The first Send or
+// Receive does this implicitly.
+func (s SchedulerServiceRestoreAsCopyClientStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a request message to the server.
+func (s SchedulerServiceRestoreAsCopyClientStream) Send(req *v1.RestoreRequest) error {
+	return s.stream.Send(req)
+}
+
+// CloseAndReceive closes the request side of the stream and returns the single response message. It
+// reads the stream to completion to release its resources.
+func (s SchedulerServiceRestoreAsCopyClientStream) CloseAndReceive() (*v1.RestoreResponse, error) {
 	if err := s.stream.CloseSend(); err != nil {
 		return nil, err
 	}
@@ -563,8 +619,14 @@ type SchedulerServiceHandler interface {
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error)
 	Backup(context.Context, *v1.BackupRequest, SchedulerServiceBackupServerStream) error
 	Restore(context.Context, SchedulerServiceRestoreServerStream) (*v1.RestoreResponse, error)
+	// RestoreAsCopy is Restore for a backup of another cluster, which fills this one under a new cluster ID.
+	// A repetition keeps that ID. Like DeclareCopy, it is no field of a request, which v0.4.0 would ignore.
+	RestoreAsCopy(context.Context, SchedulerServiceRestoreAsCopyServerStream) (*v1.RestoreResponse, error)
 	// AuthorizeRecovery lets schedulers recover although the archive has other addresses. It is not forwarded, and needs no leader.
 	AuthorizeRecovery(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
+	// DeclareCopy makes the schedulers a copy of their cluster, with a new cluster ID. It needs no leader.
+	// A leader accepts it only for a cluster that v0.3.0 or earlier has created, and only if no node reports to it.
+	DeclareCopy(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
 	// WaiveWorkerMajority lets a recovery publish without a majority of the workers.
 	WaiveWorkerMajority(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
 }
@@ -609,7 +671,9 @@ func RegisterSchedulerServiceHandler(server *connect.Server, svc SchedulerServic
 		connect.Method{Spec: schedulerServiceUpdateSettingsSpec(), Handler: adapter.updateSettings},
 		connect.Method{Spec: schedulerServiceBackupSpec(), Handler: adapter.backup},
 		connect.Method{Spec: schedulerServiceRestoreSpec(), Handler: adapter.restore},
+		connect.Method{Spec: schedulerServiceRestoreAsCopySpec(), Handler: adapter.restoreAsCopy},
 		connect.Method{Spec: schedulerServiceAuthorizeRecoverySpec(), Handler: adapter.authorizeRecovery},
+		connect.Method{Spec: schedulerServiceDeclareCopySpec(), Handler: adapter.declareCopy},
 		connect.Method{Spec: schedulerServiceWaiveWorkerMajoritySpec(), Handler: adapter.waiveWorkerMajority},
 	)
 }
@@ -636,6 +700,21 @@ type SchedulerServiceRestoreServerStream struct {
 
 // Receive returns the next request message from the client.
 func (s SchedulerServiceRestoreServerStream) Receive() (*v1.RestoreRequest, error) {
+	var req v1.RestoreRequest
+	if err := s.stream.Receive(&req); err != nil {
+		return nil, err
+	}
+	return &req, nil
+}
+
+// SchedulerServiceRestoreAsCopyServerStream is the server stream for the SchedulerService's
+// RestoreAsCopy RPC.
+type SchedulerServiceRestoreAsCopyServerStream struct {
+	stream connect.ServerStream
+}
+
+// Receive returns the next request message from the client.
+func (s SchedulerServiceRestoreAsCopyServerStream) Receive() (*v1.RestoreRequest, error) {
 	var req v1.RestoreRequest
 	if err := s.stream.Receive(&req); err != nil {
 		return nil, err
@@ -786,8 +865,16 @@ func (UnimplementedSchedulerServiceHandler) Restore(context.Context, SchedulerSe
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.Restore is not implemented")
 }
 
+func (UnimplementedSchedulerServiceHandler) RestoreAsCopy(context.Context, SchedulerServiceRestoreAsCopyServerStream) (*v1.RestoreResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.RestoreAsCopy is not implemented")
+}
+
 func (UnimplementedSchedulerServiceHandler) AuthorizeRecovery(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.AuthorizeRecovery is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) DeclareCopy(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.DeclareCopy is not implemented")
 }
 
 func (UnimplementedSchedulerServiceHandler) WaiveWorkerMajority(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error) {
@@ -1078,9 +1165,25 @@ func (c *schedulerServiceClient) Restore(ctx context.Context) (SchedulerServiceR
 	return SchedulerServiceRestoreClientStream{stream: stream}, nil
 }
 
+func (c *schedulerServiceClient) RestoreAsCopy(ctx context.Context) (SchedulerServiceRestoreAsCopyClientStream, error) {
+	stream, err := c.client.CallClientStream(ctx, schedulerServiceRestoreAsCopySpec())
+	if err != nil {
+		return SchedulerServiceRestoreAsCopyClientStream{}, err
+	}
+	return SchedulerServiceRestoreAsCopyClientStream{stream: stream}, nil
+}
+
 func (c *schedulerServiceClient) AuthorizeRecovery(ctx context.Context, req *v1.RecoveryRequest) (*v1.RecoveryResponse, error) {
 	var res v1.RecoveryResponse
 	if err := c.client.CallUnary(ctx, schedulerServiceAuthorizeRecoverySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) DeclareCopy(ctx context.Context, req *v1.RecoveryRequest) (*v1.RecoveryResponse, error) {
+	var res v1.RecoveryResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceDeclareCopySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1508,12 +1611,32 @@ func (h schedulerServiceHandler) restore(ctx context.Context, _ connect.Spec, st
 	return stream.Send(res)
 }
 
+func (h schedulerServiceHandler) restoreAsCopy(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	res, err := h.svc.RestoreAsCopy(ctx, SchedulerServiceRestoreAsCopyServerStream{stream: stream})
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h schedulerServiceHandler) authorizeRecovery(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.RecoveryRequest
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}
 	res, err := h.svc.AuthorizeRecovery(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) declareCopy(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.RecoveryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.DeclareCopy(ctx, &req)
 	if err != nil {
 		return err
 	}
