@@ -148,6 +148,20 @@ def main() -> None:
         ]
         publish_tables(dataset, "a.b", tables)
         check_examples(dataset, '"id":0', None)
+    for dataset, key_column, key_type in (
+        ("upper-case-key", "Height", pa.int32()),
+        ("date-key", "height", pa.date32()),
+        ("timestamp-key", "height", pa.timestamp("ms")),
+        ("utc-key", "height", pa.timestamp("us", "UTC")),
+        ("nanosecond-key", "height", pa.timestamp("ns")),
+        ("time-key", "height", pa.time64("us")),
+    ):
+        tables = [
+            pa.table({key_column: pa.array([key], key_type), "id": [key]})
+            for key in range(2)
+        ]
+        publish_tables(dataset, "height", tables)
+        check_examples(dataset, '"id":1', "is a date or time")
     proxy = HTTPServer(("127.0.0.1", 0), StaleProxy)
     Thread(target=proxy.serve_forever, daemon=True).start()
     check_examples("text", None, "stale", f"http://127.0.0.1:{proxy.server_port}")

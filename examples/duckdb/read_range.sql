@@ -67,6 +67,13 @@ SET VARIABLE name_check = (
     HAVING count(*) > 1
 );
 
+-- The key of a date or time is its stored number, whose unit DuckDB does not keep.
+SET VARIABLE key_check = (
+    SELECT error('the key column ' || column_name || ' is a date or time: read the range with pyarrow')
+    FROM (DESCRIBE SELECT COLUMNS([getvariable('key_field')]) FROM read_parquet(getvariable('chunk_urls')[1]))
+    WHERE regexp_matches(column_type, '^(DATE|TIME)')
+);
+
 -- The first and the last chunk can reach beyond the range. A comparison with a
 -- floating-point key rounds the bounds.
 CREATE OR REPLACE TEMPORARY MACRO is_in_range(key, from_key, to_key) AS

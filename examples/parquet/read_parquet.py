@@ -73,6 +73,28 @@ def format_int96_timestamps(table: pa.Table, coarse: pa.Table) -> pa.Table:
     return table
 
 
+def find_key_column(names: list[str], key_field: str) -> str:
+    """Like the cluster, this ignores letter case if no name is equal."""
+    if key_field in names:
+        return key_field
+    matches = [name for name in names if name.lower() == key_field.lower()]
+    if len(matches) != 1:
+        raise ValueError(f"expected one key column {key_field} among {names}")
+    return matches[0]
+
+
+def may_have_keys(
+    statistics: pq.Statistics | None, key_type: pa.DataType, start: int, end: int
+) -> bool:
+    # polars can order the bounds of these types wrongly.
+    is_doubtful = pa.types.is_uint32(key_type) or pa.types.is_decimal(key_type)
+    if is_doubtful or statistics is None or not statistics.has_min_max:
+        return True
+    if pa.types.is_temporal(key_type):
+        return bool(statistics.min_raw < end and statistics.max_raw >= start)
+    return bool(statistics.min < end and statistics.max >= start)
+
+
 def read_file(file: BinaryIO, key_field: str, start: int, end: int) -> pa.Table:
     """Reads only the row groups whose statistics overlap [start, end)."""
     # pq.read_table would release the file on one of Arrow's threads, which aborts the
@@ -83,12 +105,13 @@ def read_file(file: BinaryIO, key_field: str, start: int, end: int) -> pa.Table:
         raise ValueError(f"two of the columns {names} have the same name")
     # The field b of a column a has the same path as a column named "a.b".
     paths = [(column.path, column.name) for column in reader.schema]
+    key_field = find_key_column(names, key_field)
     key_index = paths.index((key_field, key_field))
+    key_type = reader.schema_arrow.field(key_field).type
     row_groups = []
     for index in range(reader.num_row_groups):
-        keys = reader.metadata.row_group(index).column(key_index).statistics
-        has_bounds = keys is not None and keys.has_min_max
-        if not has_bounds or (keys.min < end and keys.max >= start):
+        statistics = reader.metadata.row_group(index).column(key_index).statistics
+        if may_have_keys(statistics, key_type, start, end):
             row_groups.append(index)
     table = reader.read_row_groups(row_groups, use_threads=False)
     if any(column.physical_type == "INT96" for column in reader.schema):
@@ -97,9 +120,12 @@ def read_file(file: BinaryIO, key_field: str, start: int, end: int) -> pa.Table:
         )
         coarse = reader.read_row_groups(row_groups, use_threads=False)
         table = format_int96_timestamps(table, coarse)
-    if not pa.types.is_integer(table[key_field].type):
+    if not pa.types.is_integer(key_type):
+        keys = table[key_field]
+        if pa.types.is_temporal(key_type):  # The key is the stored number.
+            keys = keys.cast(pa.int32() if key_type.bit_width == 32 else pa.int64())
         # Arrow refuses a bound that the key's type cannot hold.
-        mask = [start <= key < end for key in table[key_field].to_pylist()]
+        mask = [start <= key < end for key in keys.to_pylist()]
         return table.filter(pa.array(mask, pa.bool_()))
     return table.filter((pc.field(key_field) >= start) & (pc.field(key_field) < end))
 

@@ -38,7 +38,8 @@ func TestKeysWithBothSignBitsAreValidatedByTheirValues(t *testing.T) {
 		_, err := io.WriteString(validator, file)
 		require.NoError(t, err, name)
 		_, err = validator.Finish(strings.NewReader(file))
-		require.NoError(t, err, name)
+		// Readers of the file's bytes would lose rows.
+		require.ErrorContains(t, err, "outside the bounds in its statistics", name)
 		_, err = format.ValidateParquet(io.NewSectionReader(strings.NewReader(file), 0, int64(len(file))), &pb.ChunkSpec{Start: current.invalid.Start, End: current.invalid.End}, "")
 		require.ErrorContains(t, err, "outside the chunk's range", name)
 	}

@@ -92,7 +92,7 @@ func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 		if defect := keys.checkStatistics(&column.Statistics); defect != nil {
 			return summary, keys.newGroupError(groupIndex, defect)
 		}
-		if !keys.coversEveryKey(&column.Statistics) {
+		if !keys.coversEveryKey(&column.Statistics) || keys.mayHaveBothSignBits() {
 			column.Statistics = columnStatistics{}
 			uncovered = append(uncovered, keyColumnExtent{column, groupIndex, group.NumRows})
 		}

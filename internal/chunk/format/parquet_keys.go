@@ -109,8 +109,6 @@ func (k *keyChecker) coversEveryKey(statistics *columnStatistics) bool {
 	switch physicalType := k.column.Type.V; {
 	case physicalType == parquet.Float, physicalType == parquet.Double: // Bounds omit NaN.
 		return false
-	case k.mayHaveBothSignBits():
-		return false
 	case k.column.RepetitionType.V != parquet.Required && !statistics.NullCount.Valid:
 		return false
 	case statistics.MinValue != "" && statistics.MaxValue != "":
