@@ -31,7 +31,7 @@ The first version let the leader infer the end of a lease from its last report. 
 
 - If half of the committee fails at once, a decided change waits for up to one lease.
 - If most workers restart together during an outage of the archive, or no leader exists for a lease, the history looks like a revert. The leader refuses until the archive returns or an administrator runs `recover`.
-- Each acknowledgement follows up to two listings of the archive. That matters only if `grace_window` is a few round trips: one random simulation with about a second of it, and message delays near its heartbeat interval, now has a gateway that is stale part of the time.
+- Each acknowledgement follows a listing of the archive. That matters only if `grace_window` is a few round trips: one random simulation with about a second of it, and message delays near its heartbeat interval, now has a gateway that is stale part of the time.
 - A starting gateway, `chunk list`, `dataset list` and a call that changes nothing each wait for one listing of the archive.
 
 Corrections of 1 MB on 500 simulated workers, with 40 ms of latency, for the commit before and the commit itself. Each cell has the p99 of three seeds, in seconds:

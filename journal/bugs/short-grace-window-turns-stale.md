@@ -2,6 +2,19 @@
 
 - **Found by:** an independent reviewer (a model), who restored the simulator's former check of leases. Seeds 20577, 20681 and 25869 of `TestRandomClusters` fail it, and pass on 43b8777.
 - **Symptom:** Without any fault, with a `grace_window` of 1.2 s and round trips of up to 400 ms, a gateway is stale part of the time.
-- **Cause:** A renewal takes four round trips, and [follows up to two listings of the archive](../witness-committee.md). The check had been changed to allow for that.
-- **Fix:** None yet. The check again requires a fresh gateway from six heartbeat intervals, so a long run of random clusters can meet this bug.
-- **Tests:** `TestShortGraceWindowKeepsGatewaysFreshOnASlowNetwork` is expected to fail.
+- **Cause:** A renewal takes four round trips, one of them [a listing of the archive](../witness-committee.md). It also waited for the listing in flight, and for the next periodic report. The check had been changed to allow for that.
+- **Fix:** Partial. While a lease is about to end, listings overlap, and a gateway that is being acknowledged reports up to four times per heartbeat interval. The three seeds need both.
+- **Cost:** Up to four further listings per heartbeat interval while gateways start or lack a lease.
+- **Open:** The listing must begin after the report, or a rewound leader could renew a lease. Running it beside the barrier's commit needs a message from the leader to the followers outside the log, which was not built.
+- **Tests:** The seeds are in `TestSeedsThatFoundFaults`. `TestShortGraceWindowKeepsGatewaysFreshOnASlowNetwork` is expected to fail.
+
+The age of the lease in that test's scenario, in seconds, as median and 99th percentile. The runs form two groups:
+
+| variant | faster runs | slower runs |
+| --- | --- | --- |
+| before | 1.04, 1.41 | 1.28, 1.67 |
+| overlapping listings | 0.91, 1.17 | 1.13, 1.42 |
+| and faster reports | 0.85, 1.06 | 1.07, 1.33 |
+| no listing, which is unsafe | 0.64, 0.90 | 0.85, 1.10 |
+
+Even without a listing, the maximum of the slower runs is 1.23 s, above the window.

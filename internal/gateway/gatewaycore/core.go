@@ -118,7 +118,8 @@ type Core struct {
 	acknowledgedAt time.Duration
 	contactBackoff int
 
-	reportedAt time.Duration
+	// renewedAt is the arrival of the last acknowledgement of a report.
+	reportedAt, renewedAt time.Duration
 	// isBarrierRequested is that of the last report.
 	isBarrierRequested bool
 	reads              ReadCounter
@@ -140,7 +141,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 	return &Core{
 		output: output, apply: config.Apply, selector: NewSelector(empty, config.Site),
 		storedClusterID: config.ClusterID, settings: empty.Settings(), current: empty, head: empty,
-		freshness: newFreshness(config.Seed), reportedAt: now, readsStartedAt: now,
+		freshness: newFreshness(config.Seed), reportedAt: now, renewedAt: unknownTime, readsStartedAt: now,
 		random: rand.New(rand.NewPCG(config.Seed, 0)),
 	}
 }
@@ -350,7 +351,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	c.archivedSequence = cmp.Or(heartbeat.GetArchivedSequence(), c.archivedSequence)
 	isAcknowledged := c.freshness.recordAcknowledgement(heartbeat.GetAcknowledgedSequence(), heartbeat.GetNumber(), c.current.Number())
 	if isAcknowledged {
-		c.acknowledgedAt, c.contactBackoff = now, 0
+		c.acknowledgedAt, c.renewedAt, c.contactBackoff = now, now, 0
 	}
 	if heartbeat.GetRequestsTestReads() && now <= c.freshness.newestAt+c.settings.SilenceTimeout() {
 		c.startTestReads(now)

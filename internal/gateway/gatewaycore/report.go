@@ -14,6 +14,8 @@ const (
 	// hotWindowHeartbeats is the usual counting window, in heartbeat intervals. A
 	// shorter one turns bursts into surplus replicas (journal/data-path.md).
 	hotWindowHeartbeats = 2
+	// The lower of these rates applies while a renewal takes most of the grace window.
+	urgentReportsPerGraceWindow, urgentReportsPerHeartbeat = 24, 4
 )
 
 // isHotWindowComplete ends a window after one heartbeat interval if popularity has
@@ -37,7 +39,12 @@ func (c *Core) CountReads(version uint64, readCount uint32) { c.reads.Add(versio
 func (c *Core) ProbeFinished(id uint32, isReachable bool) { c.selector.ProbeFinished(id, isReachable) }
 
 func (c *Core) getReportDeadline() time.Duration {
-	return c.reportedAt + c.settings.HeartbeatInterval
+	// If even a renewed lease is about to end, the wait for the next report counts. In an outage it does not.
+	interval := c.settings.HeartbeatInterval
+	if c.isBarrierRequested && c.reportedAt < c.renewedAt+interval {
+		interval = min(interval, max(c.settings.GraceWindow/urgentReportsPerGraceWindow, interval/urgentReportsPerHeartbeat))
+	}
+	return c.reportedAt + interval
 }
 
 // needsBarrier reports whether the lease may end before a periodic barrier renews it.

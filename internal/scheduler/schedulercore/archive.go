@@ -61,6 +61,7 @@ type archiveProgress struct {
 	request      *ArchiveRequest
 	requestedAt  time.Duration
 	hasRequested bool
+	overlapping  overlappingPolls
 	// No request starts before retryAt.
 	writeAt, pollAt, retryAt, retryDelay time.Duration
 	// proposedURL suspends requests until its effect is committed.
@@ -79,7 +80,10 @@ type archiveProgress struct {
 }
 
 func newArchiveProgress(current *placement.State, now time.Duration) archiveProgress {
-	return archiveProgress{writeAt: now, pollAt: now, retryAt: now, currentAt: now, unarchivedBytes: sumRecordBytes(current.UnarchivedRecords())}
+	return archiveProgress{
+		writeAt: now, pollAt: now, retryAt: now, currentAt: now, unarchivedBytes: sumRecordBytes(current.UnarchivedRecords()),
+		overlapping: overlappingPolls{startTimes: map[*ArchiveRequest]time.Duration{}},
+	}
 }
 
 func sumRecordBytes(records []*pb.CatalogRecord) (size int) {
@@ -155,6 +159,7 @@ func (p *archiveProgress) getDeadline() time.Duration {
 func (l *leader) sendDueArchiveRequest(now time.Duration) {
 	progress := &l.archive
 	if now < progress.getDeadline() {
+		l.sendDueOverlappingPoll(now)
 		return
 	}
 	progress.request = &ArchiveRequest{
@@ -163,7 +168,9 @@ func (l *leader) sendDueArchiveRequest(now time.Duration) {
 	}
 	if !progress.request.IsPoll {
 		progress.request.Records, progress.writeAt = l.listUnarchivedRecords(), timeline.Never
+		clear(progress.overlapping.startTimes)
 	}
+	progress.overlapping.lastStartedAt = now
 	progress.requestedAt, progress.hasRequested, progress.pollAt = now, true, now+l.settings.HeartbeatInterval
 	l.core.output.WriteArchive(progress.request)
 }
@@ -171,7 +178,11 @@ func (l *leader) sendDueArchiveRequest(now time.Duration) {
 // FinishArchiveRequest ignores a request of an earlier term, and a poll that a write has followed.
 func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResult, now time.Duration) {
 	l := c.leader
-	if l == nil || l.archive.request != request {
+	if l == nil {
+		return
+	}
+	if l.archive.request != request {
+		l.finishOverlappingPoll(request, result, now)
 		return
 	}
 	progress := &l.archive

@@ -120,7 +120,7 @@ func (f *fence) awaitProof(now time.Duration) {
 func (l *leader) requestAcknowledgement(now time.Duration) {
 	if dueAt := now + getBatchDelay(l.settings)/4; l.needsEvidence(now) {
 		l.fence.awaitProof(now)
-		l.archive.pollAt = min(l.archive.pollAt, dueAt)
+		l.archive.pollAt, l.archive.overlapping.awaitedAt = min(l.archive.pollAt, dueAt), now
 	} else {
 		l.extraBarrierAt = min(l.extraBarrierAt, dueAt)
 	}

@@ -112,9 +112,9 @@ func (l *leader) getDeadline() time.Duration {
 	case l.state.ClusterID() == "":
 		return timeline.Never
 	case l.isCycleInFlight:
-		return min(l.archive.getDeadline(), l.nextBarrierAt, l.extraBarrierAt)
+		return min(l.archive.getDeadline(), l.getOverlappingPollDeadline(), l.nextBarrierAt, l.extraBarrierAt)
 	default:
-		return min(l.archive.getDeadline(), l.nextBarrierAt, l.extraBarrierAt, l.nextCycleAt, l.extraCycleAt)
+		return min(l.archive.getDeadline(), l.getOverlappingPollDeadline(), l.nextBarrierAt, l.extraBarrierAt, l.nextCycleAt, l.extraCycleAt)
 	}
 }
 
