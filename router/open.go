@@ -53,7 +53,7 @@ func (q *Query) OpenRows(ctx context.Context, chunk *Chunk, from, to int64) (*Re
 	if err := cmp.Or(CheckRowFormat(chunk), CheckRoot(chunk)); err != nil {
 		return nil, err
 	}
-	keyField := q.snapshot.Dataset(chunk.Dataset()).KeyField
+	keyField := q.snapshot.GetKeyField(chunk)
 	stream, err := q.openProven(ctx, chunk, readTarget{kind: kindRows, from: from, to: to, keyField: keyField})
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, re
 	if err := q.awaitWholeCopies(ctx, chunk, request.countOperators()); err != nil {
 		return nil, err
 	}
-	target := readTarget{kind: kindEngine, from: from, to: to, keyField: q.snapshot.Dataset(chunk.Dataset()).KeyField, engine: &request}
+	target := readTarget{kind: kindEngine, from: from, to: to, keyField: q.snapshot.GetKeyField(chunk), engine: &request}
 	if !request.SkipAgreement {
 		return q.openAgreement(ctx, chunk, target)
 	}

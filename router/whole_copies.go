@@ -150,7 +150,7 @@ func (r *Router) watchJoin(chunk *Chunk) {
 				if _, isPending := testedWorkers.LoadOrStore(worker.ID, nil); !isPending {
 					tests.Go(func() {
 						defer testedWorkers.Delete(worker.ID)
-						test := gatewaycore.TestRead{Worker: worker, Chunk: chunk, KeyField: newest.Dataset(chunk.Dataset()).KeyField, Timeout: newest.Settings().AttemptTimeout()}
+						test := gatewaycore.TestRead{Worker: worker, Chunk: chunk, KeyField: newest.GetKeyField(chunk), Timeout: newest.Settings().AttemptTimeout()}
 						if r.runTestRead(r.runCtx, test) == gatewaycore.TestPassed {
 							r.selector.RecordJoinedCopy(chunk.Version, worker.ID)
 						}

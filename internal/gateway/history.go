@@ -92,7 +92,8 @@ func (e *exchange) precedesDeletion(dataset *router.Dataset) bool {
 	return e.exactSnapshot != 0 && hasChunks
 }
 
-// selectsPredecessor reports whether the request selects chunks of an earlier dataset with the same name and key field.
+// selectsPredecessor reports whether the request selects chunks of an earlier dataset with the same name, whose key field is known.
 func (e *exchange) selectsPredecessor(dataset *router.Dataset) bool {
-	return dataset.KeyFieldSince != 0 && e.exactSnapshot >= dataset.KeyFieldSince && e.precedesDeletion(dataset)
+	_, isKnown := dataset.FindKeyField(e.exactSnapshot)
+	return isKnown && e.precedesDeletion(dataset)
 }

@@ -86,13 +86,14 @@ func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
 	if class == admission.ClassLarge {
 		runtimetuner.RequestParallelism()
 	}
+	keyField, _ := dataset.FindKeyField(e.getSnapshotNumber()) // findDataset has checked it.
 	stream := rowStream{exchange: e}
 	err = scan.Run(e.request.Context(), scan.Request{
 		Resources: scan.Resources{
 			Processors: e.server.scanProcessors, Budget: &e.server.memory, MaxCPUTime: e.server.config.MaxScanTime, Client: netip.Addr(e.client).String(),
 			RequiredScopes: listScopes(scanScope, e.client), ReadAheadScopes: listScopes(scanReadAheadScope, e.client),
 		},
-		Filter: filter, From: keys.Start, To: keys.End, KeyField: dataset.KeyField, QueuedTime: time.Since(queuedAt), Write: stream.sendRows,
+		Filter: filter, From: keys.Start, To: keys.End, KeyField: keyField, QueuedTime: time.Since(queuedAt), Write: stream.sendRows,
 		Chunks: func(yield func(scan.Chunk) bool) {
 			for chunk := range e.listChunks(dataset, keys) {
 				open := func(ctx context.Context) (scan.Source, error) { return e.openScanSource(ctx, chunk) }

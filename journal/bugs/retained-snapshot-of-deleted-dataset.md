@@ -8,8 +8,8 @@
 
 **Fix.** A cursor needs only its own snapshot. Routing snapshots state since when the datasets of a name have had the present key field, and a gateway answers back to that snapshot.
 
-**Still open.** If the name is created again with another key field, earlier snapshots are refused: gateways know one key field for each name.
+The entry lists the last 64 former key fields, so the name may also be created again with another. A read takes the one of its version.
 
 **Cost.** One field in a routing snapshot, outside its checksums.
 
-**Tests.** `TestCursorContinuesAfterTheDeletionOfItsDataset`, `TestExactSnapshotOutlastsARecreation`, `TestRoutingEntryStatesSinceWhenItsKeyFieldHolds`.
+**Tests.** `TestCursorContinuesAfterTheDeletionOfItsDataset`, `TestExactSnapshotOutlastsARecreation`, `TestExactSnapshotOutlastsARecreationWithAnotherKeyField`, `TestRoutingEntryStatesItsFormerKeyFields`.

@@ -112,7 +112,7 @@ func (c *Core) startTestReads(now time.Duration) {
 		if chunk := c.findTestableChunk(entry.id, entry.version); chunk != nil {
 			remainingCount--
 			entry.isRunning, entry.startedAt = true, now
-			c.output.StartTestRead(TestRead{Worker: c.current.Worker(entry.id), Chunk: chunk, KeyField: c.current.Dataset(chunk.Dataset()).KeyField, Timeout: timeout})
+			c.output.StartTestRead(TestRead{Worker: c.current.Worker(entry.id), Chunk: chunk, KeyField: c.current.GetKeyField(chunk), Timeout: timeout})
 		}
 	}
 }

@@ -143,7 +143,7 @@ func (e *editor) putDataset(message *pb.Dataset) error {
 		})
 		e.datasetNames = append(e.datasetNames, name)
 	}
-	dataset.KeyField, dataset.KeyFieldSince, dataset.Replicas = message.KeyField, message.KeyFieldSince, message.Replicas
+	dataset.KeyField, dataset.formerKeyFields, dataset.Replicas = message.KeyField, message.FormerKeyFields, message.Replicas
 	dataset.Format, dataset.Deleted, dataset.CreatedAt = message.Format, message.Deleted, message.CreatedAt
 	e.entrySum.add(hashDataset(dataset.Dataset))
 	return nil

@@ -69,12 +69,16 @@ func (s *Snapshot) iteratePages(isTransient bool, chunks iter.Seq[*Chunk]) iter.
 			HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired,
 		}}
 		for dataset := range s.Datasets() {
-			if !p.reserveEntry(len(dataset.Name) + len(dataset.KeyField)) {
+			size := len(dataset.Name) + len(dataset.KeyField)
+			for _, former := range dataset.formerKeyFields {
+				size += entryOverheadBytes + len(former.GetName())
+			}
+			if !p.reserveEntry(size) {
 				return
 			}
 			p.page.Datasets = append(p.page.Datasets, &pb.Dataset{
 				Name: dataset.Name, Replicas: dataset.Replicas, KeyField: dataset.KeyField, Format: dataset.Format, Deleted: dataset.Deleted, CreatedAt: dataset.CreatedAt,
-				KeyFieldSince: dataset.KeyFieldSince,
+				FormerKeyFields: dataset.formerKeyFields,
 			})
 		}
 		for worker := range s.Workers() {

@@ -99,11 +99,10 @@ type Dataset struct {
 	// CreatedAt is the snapshot of its creation, or zero if unknown. The versions of earlier
 	// snapshots belong to a deleted dataset of the same name, which may have had another KeyField.
 	CreatedAt uint64
-	// KeyFieldSince, unless zero, is the snapshot since which those datasets have had the same KeyField.
-	KeyFieldSince uint64
 
-	handle   unique.Handle[string]
-	nameHash uint64
+	formerKeyFields []*pb.FormerKeyField
+	handle          unique.Handle[string]
+	nameHash        uint64
 	// index is the position in content.datasetNames.
 	index int64
 	// blocks holds the visible chunks, and is keyed by the Start of each block's first.
@@ -118,6 +117,29 @@ type Dataset struct {
 	blockStamps      *btree.BTreeG[blockStamp]
 	replacedByNumber *btree.BTreeG[*Chunk]
 	fingerprint      uint64
+}
+
+// FindKeyField returns the key field that the dataset of this name had in the snapshot number, if that is known.
+func (d *Dataset) FindKeyField(number uint64) (name string, isKnown bool) {
+	if number >= d.CreatedAt {
+		return d.KeyField, true
+	}
+	for _, former := range d.formerKeyFields {
+		if number >= former.GetSince() {
+			return former.GetName(), true
+		}
+	}
+	return d.KeyField, false
+}
+
+// GetKeyField returns the key field of a chunk of s, which may belong to a deleted dataset of the same name.
+func (s *Snapshot) GetKeyField(chunk *Chunk) string {
+	lastVisibleIn := uint64(math.MaxUint64)
+	if chunk.ReplacedAt != 0 {
+		lastVisibleIn = chunk.ReplacedAt - 1
+	}
+	name, _ := s.Dataset(chunk.Dataset()).FindKeyField(lastVisibleIn)
+	return name
 }
 
 // ChunkCount returns the number of visible chunks.

@@ -123,12 +123,21 @@ func (d Dataset) Format() pb.ChunkFormat { return d.format }
 // CreatedAt is the snapshot of its creation, or zero if that is unknown.
 func (d Dataset) CreatedAt() uint64 { return d.createdAt }
 
+// maxFormerKeyFields bounds the result of Dataset.ToRouting.
+const maxFormerKeyFields = 64
+
 // ToRouting returns its entry in a routing snapshot.
 func (d Dataset) ToRouting() *pb.Dataset {
 	entry := d.ToProto()
 	entry.CreatedAt = d.createdAt
-	for former := d.predecessor; !former.IsZero() && former.keyField == d.keyField; former = former.predecessor {
-		entry.KeyFieldSince = max(former.createdAt, 1)
+	for former := d.predecessor; !former.IsZero(); former = former.predecessor {
+		if count := len(entry.FormerKeyFields); count == 0 || entry.FormerKeyFields[count-1].Name != former.keyField {
+			if count == maxFormerKeyFields {
+				break
+			}
+			entry.FormerKeyFields = append(entry.FormerKeyFields, &pb.FormerKeyField{Name: former.keyField})
+		}
+		entry.FormerKeyFields[len(entry.FormerKeyFields)-1].Since = former.createdAt
 	}
 	return entry
 }

@@ -9,7 +9,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func TestRoutingEntryStatesSinceWhenItsKeyFieldHolds(t *testing.T) {
+func TestRoutingEntryStatesItsFormerKeyFields(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	recreateDataset := func(keyField string) *pb.Dataset {
@@ -21,9 +21,12 @@ func TestRoutingEntryStatesSinceWhenItsKeyFieldHolds(t *testing.T) {
 		return f.Dataset(datasetName).ToRouting()
 	}
 	first := recreateDataset("other")
-	assert.Zero(t, first.GetKeyFieldSince())
-	for range 2 {
-		assert.Equal(t, first.GetCreatedAt(), recreateDataset("other").GetKeyFieldSince())
+	require.Len(t, first.GetFormerKeyFields(), 1)
+	original := first.GetFormerKeyFields()[0]
+	assert.Equal(t, "key", original.GetName())
+	assert.Less(t, original.GetSince(), first.GetCreatedAt())
+	expected := []*pb.FormerKeyField{{Name: "other", Since: first.GetCreatedAt()}, original}
+	for _, keyField := range []string{"other", "other", "key"} {
+		assert.EqualExportedValues(t, expected, recreateDataset(keyField).GetFormerKeyFields())
 	}
-	assert.Zero(t, recreateDataset("key").GetKeyFieldSince())
 }

@@ -681,10 +681,10 @@ type Dataset struct {
 	PartSize int64 `protobuf:"varint,101,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
 	// In routing snapshots only, and outside their checksums: the snapshot of its creation, or zero if unknown.
 	CreatedAt uint64 `protobuf:"varint,220,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
-	// Likewise: the snapshot since which the deleted datasets of this name have had its key_field, or zero if the last had another.
-	KeyFieldSince uint64 `protobuf:"varint,290,opt,name=key_field_since,json=keyFieldSince,proto3" json:"key_field_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Likewise: the key fields of the deleted datasets of this name, the newest first.
+	FormerKeyFields []*FormerKeyField `protobuf:"bytes,291,rep,name=former_key_fields,json=formerKeyFields,proto3" json:"former_key_fields,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Dataset) Reset() {
@@ -773,9 +773,63 @@ func (x *Dataset) GetCreatedAt() uint64 {
 	return 0
 }
 
-func (x *Dataset) GetKeyFieldSince() uint64 {
+func (x *Dataset) GetFormerKeyFields() []*FormerKeyField {
 	if x != nil {
-		return x.KeyFieldSince
+		return x.FormerKeyFields
+	}
+	return nil
+}
+
+// The key field of consecutive deleted datasets of one name.
+type FormerKeyField struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The snapshot of the first one's creation, or zero if unknown.
+	Since         uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerKeyField) Reset() {
+	*x = FormerKeyField{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerKeyField) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerKeyField) ProtoMessage() {}
+
+func (x *FormerKeyField) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerKeyField.ProtoReflect.Descriptor instead.
+func (*FormerKeyField) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FormerKeyField) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FormerKeyField) GetSince() uint64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -814,7 +868,7 @@ type ChunkSpec struct {
 
 func (x *ChunkSpec) Reset() {
 	*x = ChunkSpec{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[3]
+	mi := &file_chunksched_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +880,7 @@ func (x *ChunkSpec) String() string {
 func (*ChunkSpec) ProtoMessage() {}
 
 func (x *ChunkSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[3]
+	mi := &file_chunksched_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +893,7 @@ func (x *ChunkSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSpec.ProtoReflect.Descriptor instead.
 func (*ChunkSpec) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChunkSpec) GetStart() int64 {
@@ -947,7 +1001,7 @@ type ChunkPart struct {
 
 func (x *ChunkPart) Reset() {
 	*x = ChunkPart{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[4]
+	mi := &file_chunksched_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1013,7 @@ func (x *ChunkPart) String() string {
 func (*ChunkPart) ProtoMessage() {}
 
 func (x *ChunkPart) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[4]
+	mi := &file_chunksched_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1026,7 @@ func (x *ChunkPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkPart.ProtoReflect.Descriptor instead.
 func (*ChunkPart) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChunkPart) GetSize() int64 {
@@ -1016,7 +1070,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[5]
+	mi := &file_chunksched_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1082,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[5]
+	mi := &file_chunksched_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1095,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Patch) GetBaseSha256() []string {
@@ -1099,7 +1153,7 @@ type WorkerSpec struct {
 
 func (x *WorkerSpec) Reset() {
 	*x = WorkerSpec{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[6]
+	mi := &file_chunksched_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1165,7 @@ func (x *WorkerSpec) String() string {
 func (*WorkerSpec) ProtoMessage() {}
 
 func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[6]
+	mi := &file_chunksched_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1178,7 @@ func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSpec.ProtoReflect.Descriptor instead.
 func (*WorkerSpec) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkerSpec) GetAddress() string {
@@ -1243,7 +1297,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[7]
+	mi := &file_chunksched_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1309,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[7]
+	mi := &file_chunksched_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1322,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WorkerStatus) GetLiveness() Liveness {
@@ -1349,7 +1403,7 @@ type WorkerRoute struct {
 
 func (x *WorkerRoute) Reset() {
 	*x = WorkerRoute{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	mi := &file_chunksched_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1415,7 @@ func (x *WorkerRoute) String() string {
 func (*WorkerRoute) ProtoMessage() {}
 
 func (x *WorkerRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	mi := &file_chunksched_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1428,7 @@ func (x *WorkerRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRoute.ProtoReflect.Descriptor instead.
 func (*WorkerRoute) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WorkerRoute) GetReason() string {
@@ -1410,7 +1464,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	mi := &file_chunksched_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1476,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	mi := &file_chunksched_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1489,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Relay) GetName() string {
@@ -1469,7 +1523,7 @@ type RelayList struct {
 
 func (x *RelayList) Reset() {
 	*x = RelayList{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[10]
+	mi := &file_chunksched_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1535,7 @@ func (x *RelayList) String() string {
 func (*RelayList) ProtoMessage() {}
 
 func (x *RelayList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[10]
+	mi := &file_chunksched_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1548,7 @@ func (x *RelayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayList.ProtoReflect.Descriptor instead.
 func (*RelayList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayList) GetRelays() []*Relay {
@@ -1558,7 +1612,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[11]
+	mi := &file_chunksched_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1624,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[11]
+	mi := &file_chunksched_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1637,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeRequest) GetDataset() string {
@@ -1787,7 +1841,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[12]
+	mi := &file_chunksched_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1853,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[12]
+	mi := &file_chunksched_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1866,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetId() uint64 {
@@ -2038,7 +2092,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[13]
+	mi := &file_chunksched_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2104,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[13]
+	mi := &file_chunksched_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2117,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Conflict) GetKind() ConflictKind {
@@ -2128,7 +2182,7 @@ type AcceptSchema struct {
 
 func (x *AcceptSchema) Reset() {
 	*x = AcceptSchema{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[14]
+	mi := &file_chunksched_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2194,7 @@ func (x *AcceptSchema) String() string {
 func (*AcceptSchema) ProtoMessage() {}
 
 func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[14]
+	mi := &file_chunksched_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2207,7 @@ func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptSchema.ProtoReflect.Descriptor instead.
 func (*AcceptSchema) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcceptSchema) GetVersion() uint64 {
@@ -2189,7 +2243,7 @@ type WorkerContact struct {
 
 func (x *WorkerContact) Reset() {
 	*x = WorkerContact{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[15]
+	mi := &file_chunksched_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2255,7 @@ func (x *WorkerContact) String() string {
 func (*WorkerContact) ProtoMessage() {}
 
 func (x *WorkerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[15]
+	mi := &file_chunksched_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2268,7 @@ func (x *WorkerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerContact.ProtoReflect.Descriptor instead.
 func (*WorkerContact) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WorkerContact) GetName() string {
@@ -2250,7 +2304,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xaf\x02\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xd2\x02\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x1b\n" +
@@ -2260,9 +2314,12 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05parts\x18d \x01(\bH\x00R\x05parts\x88\x01\x01\x12\x1b\n" +
 	"\tpart_size\x18e \x01(\x03R\bpartSize\x12\x1e\n" +
 	"\n" +
-	"created_at\x18\xdc\x01 \x01(\x04R\tcreatedAt\x12'\n" +
-	"\x0fkey_field_since\x18\xa2\x02 \x01(\x04R\rkeyFieldSinceB\b\n" +
-	"\x06_parts\"\xb1\x03\n" +
+	"created_at\x18\xdc\x01 \x01(\x04R\tcreatedAt\x12J\n" +
+	"\x11former_key_fields\x18\xa3\x02 \x03(\v2\x1d.chunksched.v1.FormerKeyFieldR\x0fformerKeyFieldsB\b\n" +
+	"\x06_parts\":\n" +
+	"\x0eFormerKeyField\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\xb1\x03\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x10\n" +
@@ -2481,59 +2538,61 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_chunksched_v1_types_proto_goTypes = []any{
-	(ChunkFormat)(0),      // 0: chunksched.v1.ChunkFormat
-	(ObjectState)(0),      // 1: chunksched.v1.ObjectState
-	(TransferSource)(0),   // 2: chunksched.v1.TransferSource
-	(ReplicaState)(0),     // 3: chunksched.v1.ReplicaState
-	(Reason)(0),           // 4: chunksched.v1.Reason
-	(Liveness)(0),         // 5: chunksched.v1.Liveness
-	(ChangePriority)(0),   // 6: chunksched.v1.ChangePriority
-	(ChangeState)(0),      // 7: chunksched.v1.ChangeState
-	(ConflictKind)(0),     // 8: chunksched.v1.ConflictKind
-	(*Settings)(nil),      // 9: chunksched.v1.Settings
-	(*KeyRange)(nil),      // 10: chunksched.v1.KeyRange
-	(*Dataset)(nil),       // 11: chunksched.v1.Dataset
-	(*ChunkSpec)(nil),     // 12: chunksched.v1.ChunkSpec
-	(*ChunkPart)(nil),     // 13: chunksched.v1.ChunkPart
-	(*Patch)(nil),         // 14: chunksched.v1.Patch
-	(*WorkerSpec)(nil),    // 15: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),  // 16: chunksched.v1.WorkerStatus
-	(*WorkerRoute)(nil),   // 17: chunksched.v1.WorkerRoute
-	(*Relay)(nil),         // 18: chunksched.v1.Relay
-	(*RelayList)(nil),     // 19: chunksched.v1.RelayList
-	(*ChangeRequest)(nil), // 20: chunksched.v1.ChangeRequest
-	(*Change)(nil),        // 21: chunksched.v1.Change
-	(*Conflict)(nil),      // 22: chunksched.v1.Conflict
-	(*AcceptSchema)(nil),  // 23: chunksched.v1.AcceptSchema
-	(*WorkerContact)(nil), // 24: chunksched.v1.WorkerContact
-	nil,                   // 25: chunksched.v1.Settings.ValuesEntry
+	(ChunkFormat)(0),       // 0: chunksched.v1.ChunkFormat
+	(ObjectState)(0),       // 1: chunksched.v1.ObjectState
+	(TransferSource)(0),    // 2: chunksched.v1.TransferSource
+	(ReplicaState)(0),      // 3: chunksched.v1.ReplicaState
+	(Reason)(0),            // 4: chunksched.v1.Reason
+	(Liveness)(0),          // 5: chunksched.v1.Liveness
+	(ChangePriority)(0),    // 6: chunksched.v1.ChangePriority
+	(ChangeState)(0),       // 7: chunksched.v1.ChangeState
+	(ConflictKind)(0),      // 8: chunksched.v1.ConflictKind
+	(*Settings)(nil),       // 9: chunksched.v1.Settings
+	(*KeyRange)(nil),       // 10: chunksched.v1.KeyRange
+	(*Dataset)(nil),        // 11: chunksched.v1.Dataset
+	(*FormerKeyField)(nil), // 12: chunksched.v1.FormerKeyField
+	(*ChunkSpec)(nil),      // 13: chunksched.v1.ChunkSpec
+	(*ChunkPart)(nil),      // 14: chunksched.v1.ChunkPart
+	(*Patch)(nil),          // 15: chunksched.v1.Patch
+	(*WorkerSpec)(nil),     // 16: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),   // 17: chunksched.v1.WorkerStatus
+	(*WorkerRoute)(nil),    // 18: chunksched.v1.WorkerRoute
+	(*Relay)(nil),          // 19: chunksched.v1.Relay
+	(*RelayList)(nil),      // 20: chunksched.v1.RelayList
+	(*ChangeRequest)(nil),  // 21: chunksched.v1.ChangeRequest
+	(*Change)(nil),         // 22: chunksched.v1.Change
+	(*Conflict)(nil),       // 23: chunksched.v1.Conflict
+	(*AcceptSchema)(nil),   // 24: chunksched.v1.AcceptSchema
+	(*WorkerContact)(nil),  // 25: chunksched.v1.WorkerContact
+	nil,                    // 26: chunksched.v1.Settings.ValuesEntry
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	25, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	26, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 2: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
-	14, // 3: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
-	13, // 4: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
-	10, // 5: chunksched.v1.ChunkPart.keys:type_name -> chunksched.v1.KeyRange
-	5,  // 6: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
-	17, // 7: chunksched.v1.WorkerStatus.route:type_name -> chunksched.v1.WorkerRoute
-	18, // 8: chunksched.v1.WorkerRoute.relays:type_name -> chunksched.v1.Relay
-	18, // 9: chunksched.v1.RelayList.relays:type_name -> chunksched.v1.Relay
-	12, // 10: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
-	10, // 11: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
-	6,  // 12: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
-	7,  // 13: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
-	6,  // 14: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
-	10, // 15: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
-	8,  // 16: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
-	10, // 17: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 2: chunksched.v1.Dataset.former_key_fields:type_name -> chunksched.v1.FormerKeyField
+	0,  // 3: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
+	15, // 4: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
+	14, // 5: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
+	10, // 6: chunksched.v1.ChunkPart.keys:type_name -> chunksched.v1.KeyRange
+	5,  // 7: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
+	18, // 8: chunksched.v1.WorkerStatus.route:type_name -> chunksched.v1.WorkerRoute
+	19, // 9: chunksched.v1.WorkerRoute.relays:type_name -> chunksched.v1.Relay
+	19, // 10: chunksched.v1.RelayList.relays:type_name -> chunksched.v1.Relay
+	13, // 11: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
+	10, // 12: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
+	6,  // 13: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
+	7,  // 14: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
+	6,  // 15: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
+	10, // 16: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
+	8,  // 17: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
+	10, // 18: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_types_proto_init() }
@@ -2542,14 +2601,14 @@ func file_chunksched_v1_types_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_msgTypes[2].OneofWrappers = []any{}
-	file_chunksched_v1_types_proto_msgTypes[11].OneofWrappers = []any{}
+	file_chunksched_v1_types_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
