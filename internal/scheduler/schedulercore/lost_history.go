@@ -104,7 +104,7 @@ func (l *leader) mayServeLostHistory(now time.Duration) bool {
 		return false
 	case l.gateways.byName.Len() == 0:
 		// A refused gateway tries each scheduler about once in each timeout.
-		return current.IsRecoveringFromLoss() && now-l.startedAt < 2*l.getFenceTimeout()
+		return current.IsRecoveringFromLoss() && (now-l.startedAt < 2*l.getFenceTimeout() || now < l.core.foreignGateway.expiresAt)
 	case l.state.IsRestoring():
 		return current.IsRecoveringFromLoss()
 	}
