@@ -73,6 +73,8 @@ type Query struct {
 	Where []string
 	// Fields, if not empty, selects top-level fields.
 	Fields []string
+	// AllowUnknownFields accepts a field that no row of JSON Lines in the range has. Set it to resume an answer.
+	AllowUnknownFields bool
 
 	// metadata, if not nil, replaces the request for rows.
 	metadata *metadataRequest
@@ -350,6 +352,9 @@ func (q Query) buildURL(gateway string) string {
 	}
 	if len(q.Fields) > 0 {
 		parameters.Set("fields", quoteItems(q.Fields))
+	}
+	if q.AllowUnknownFields {
+		parameters.Set("allow_unknown_fields", "true")
 	}
 	parameters["where"] = q.Where
 	suffix := "/rows"

@@ -190,6 +190,7 @@ paths:
           explode: true
           schema: {type: array, maxItems: 16, items: {type: string}}
         - {name: fields, in: query, description: "Top-level fields, separated by commas.", schema: {type: string}}
+        - {name: allow_unknown_fields, in: query, description: "Accept a field that no row of JSON Lines in the key range has, to resume an answer.", schema: {type: boolean, default: false}}
         - name: Chunksched-End-Marker
           in: header
           description: 'With true, an answer of unknown length repeats this header, and ends with the byte 0x1E and {"status":200}.'

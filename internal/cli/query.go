@@ -45,6 +45,7 @@ snapshot, stale and rows.`,
 	command.MarkFlagsMutuallyExclusive("snapshot", "min-snapshot")
 	command.Flags().StringVar(&query.Table, "table", "", "`NAME` of a table, for chunks in the format zip")
 	command.Flags().StringArrayVar(&query.Where, "where", nil, "select rows by `FIELD:VALUE[,VALUE...]`; all of several conditions must hold")
+	command.Flags().BoolVar(&query.AllowUnknownFields, "allow-unknown-fields", false, "accept a field that no row of JSON Lines in the range has, to resume an answer")
 	fieldLists := command.Flags().StringArray("fields", nil, "print only the fields `NAME[,NAME...]`; repeatable")
 	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

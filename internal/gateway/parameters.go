@@ -11,20 +11,21 @@ import (
 )
 
 const (
-	fromParameter             = "from"
-	toParameter               = "to"
-	allowGapsParameter        = "allow_gaps"
-	allowStaleParameter       = "allow_stale"
-	minSnapshotParameter      = "min_snapshot"
-	snapshotParameter         = "snapshot"
-	tableParameter            = "table"
-	whereParameter            = "where"
-	fieldsParameter           = "fields"
-	waitParameter             = "wait"
-	cursorParameter           = "cursor"
-	limitParameter            = "limit"
-	sinceParameter            = "since"
-	requireAgreementParameter = "require_agreement"
+	fromParameter               = "from"
+	toParameter                 = "to"
+	allowGapsParameter          = "allow_gaps"
+	allowUnknownFieldsParameter = "allow_unknown_fields"
+	allowStaleParameter         = "allow_stale"
+	minSnapshotParameter        = "min_snapshot"
+	snapshotParameter           = "snapshot"
+	tableParameter              = "table"
+	whereParameter              = "where"
+	fieldsParameter             = "fields"
+	waitParameter               = "wait"
+	cursorParameter             = "cursor"
+	limitParameter              = "limit"
+	sinceParameter              = "since"
+	requireAgreementParameter   = "require_agreement"
 )
 
 // commonParameters apply to every endpoint.

@@ -38,6 +38,9 @@ func (e *exchange) parseFilter() (filter scan.Filter, err error) {
 	if err == nil && e.parameters.Has(fieldsParameter) {
 		filter.Fields, err = scan.ParseFields(e.parameters.Get(fieldsParameter))
 	}
+	if err == nil {
+		filter.AllowsUnknownFields, err = e.parseBoolean(allowUnknownFieldsParameter, false)
+	}
 	return filter, err
 }
 

@@ -38,7 +38,7 @@ func listEndpoints() []endpoint {
 		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}/{sha256}", nil, serveVersion},
 		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}/{sha256}/{file}", nil, serveVersion},
 		{"changes", http.MethodGet, dataset + "/changes", []string{sinceParameter, cursorParameter, waitParameter}, serveChanges},
-		{"rows", http.MethodGet, dataset + "/rows", append([]string{whereParameter, fieldsParameter}, selection...), serveRows},
+		{"rows", http.MethodGet, dataset + "/rows", append([]string{whereParameter, fieldsParameter, allowUnknownFieldsParameter}, selection...), serveRows},
 		{"query", http.MethodPost, dataset + "/query", append([]string{requireAgreementParameter}, keyRange...), serveEngineQuery},
 	}
 }

@@ -25,6 +25,8 @@ type Filter struct {
 	Conditions []Condition
 	// Fields are distinct top-level names, in the order of the output. Empty selects all.
 	Fields []string
+	// AllowsUnknownFields accepts a field that no row of JSON Lines has, as in the rest of an aborted answer.
+	AllowsUnknownFields bool
 }
 
 // Condition holds if a field equals one of the values.

@@ -17,7 +17,7 @@ func FuzzFilterTakesLinearMemory(f *testing.F) {
 		runtime.ReadMemStats(&before)
 		conditions, _ := ParseConditions([]string{text})
 		fields, _ := ParseFields(text)
-		newJSONFilter(Filter{conditions, fields}, "key")
+		newJSONFilter(Filter{Conditions: conditions, Fields: fields}, "key")
 		runtime.ReadMemStats(&after)
 		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(1<<20+600*len(text)))
 	})

@@ -56,7 +56,7 @@ func newRequest(t testing.TB, where []string, fields []string, chunks ...Chunk) 
 	conditions, err := ParseConditions(where)
 	require.NoError(t, err)
 	return Request{
-		Resources: newResources(1 << 30), Filter: Filter{conditions, fields}, Chunks: slices.Values(chunks),
+		Resources: newResources(1 << 30), Filter: Filter{Conditions: conditions, Fields: fields}, Chunks: slices.Values(chunks),
 		From: math.MinInt64, To: math.MaxInt64, KeyField: "key",
 	}
 }

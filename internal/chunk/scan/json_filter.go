@@ -68,6 +68,9 @@ func newJSONFilter(filter Filter, keyField string) *jsonFilter {
 		}
 		f.conditions = append(f.conditions, added)
 	}
+	if filter.AllowsUnknownFields {
+		f.recordAllFields()
+	}
 	return f
 }
 
@@ -99,7 +102,7 @@ func (f *jsonFilter) findUnknownField() *string {
 	return nil
 }
 
-// recordAllFields is for a Parquet file that has them.
+// recordAllFields is for a Parquet file that has them, and for Filter.AllowsUnknownFields.
 func (f *jsonFilter) recordAllFields() {
 	for _, field := range f.fields {
 		field.hasOccurred.Store(true)

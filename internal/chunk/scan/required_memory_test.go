@@ -116,7 +116,7 @@ func TestParsedFilterIsWithinItsEstimatedMemory(t *testing.T) {
 			require.NoError(t, err)
 			conditions, err := ParseConditions(texts[1:])
 			require.NoError(t, err)
-			filters[index] = []any{fields, conditions, newJSONFilter(Filter{conditions, fields}, "key")}
+			filters[index] = []any{fields, conditions, newJSONFilter(Filter{Conditions: conditions, Fields: fields}, "key")}
 		}
 		runtime.GC()
 		runtime.ReadMemStats(&after)
