@@ -8,12 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot(t *testing.T) {
-	testenv.ExpectFailure(t, "the copy was deleted within max_query_duration")
 	const maxQueryDuration = 15 * time.Second
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "1", "--gateways", "1", "--set", "heartbeat_interval=300ms", "--set", "grace_window=3s", "--set", "max_query_duration="+maxQueryDuration.String())

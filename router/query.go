@@ -86,9 +86,15 @@ func (r *Router) MaxQueryDuration() time.Duration {
 // Snapshot returns the pinned snapshot.
 func (q *Query) Snapshot() *Snapshot { return q.snapshot }
 
-// IncludeReplicasOf lets the reads also use the replicas that the earlier snapshot number listed, if
-// this router has seen their retirement. It is for the chunks of Snapshot.ChunksAsOf, and must precede all reads.
+// IncludeReplicasOf lets the reads also use the replicas that the earlier snapshot number listed.
+// It is for the chunks of Snapshot.ChunksAsOf, and must precede all reads.
 func (q *Query) IncludeReplicasOf(number uint64) { q.asOf = number }
+
+// RetainSnapshot makes workers keep the chunks of the earlier snapshot number until Deadline, even if their retention
+// ends sooner, provided that the router reaches the schedulers. It returns false if number has left the history.
+func (q *Query) RetainSnapshot(number uint64) bool {
+	return q.snapshot.HasHistory(number) && q.router.selector.RecordHistoryRead(number, q.deadline)
+}
 
 // IsStale reports whether, at Pin, the router could not tell that the snapshot
 // had been the newest within the grace window. Only PinAllowingStale returns such a query.

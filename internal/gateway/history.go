@@ -21,8 +21,8 @@ func (e *exchange) pinExactSnapshot() error {
 	if err := e.pinSnapshot(number); err != nil {
 		return err
 	}
-	if pinned := e.query.Snapshot(); !pinned.HasHistory(number) {
-		return newProblem(codeSnapshotExpired, "snapshot %d is not in the history, which starts at snapshot %d; discard what was read from it, and start again", number, pinned.HistoryStart())
+	if !e.query.RetainSnapshot(number) {
+		return newProblem(codeSnapshotExpired, "snapshot %d is not in the history, which starts at snapshot %d; discard what was read from it, and start again", number, e.query.Snapshot().HistoryStart())
 	}
 	e.exactSnapshot = number
 	e.setSnapshotHeader(number)

@@ -1,4 +1,4 @@
-# A query with snapshot=N can outlast its copies (open)
+# A query with snapshot=N could outlast its copies
 
 **Found by** an independent tester (a model) of the core.
 
@@ -6,6 +6,15 @@
 
 **Cause.** A gateway accepts N until the replaced versions are deleted, and the retention includes the time that running queries need.
 
-**Not fixed.** A longer retention only moves that moment. A gateway cannot refuse earlier by its own clock, because after a restart it does not know when a version was replaced. The routing snapshot needs a second lower bound, which precedes the deletion by `max_query_duration`.
+**Fix.** Each gateway reports the oldest snapshot that it may read: the start of its history, or that of an accepted query whose deadline has not passed. The leader drops an expired version's copies once all reports have passed it, or after one more retention. The state machine is unchanged.
 
-**Tests.** `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot` is expected to fail.
+| other option | outcome |
+| --- | --- |
+| refuse N in the last `max_query_duration` of the retention | Short queries that succeed would fail, and the manual promises the whole retention. |
+| always keep the copies for another `max_query_duration` | Every correction would hold its space longer. |
+
+**Cost.** Replaced copies are deleted up to a heartbeat interval later, and up to `max_query_duration` later while such queries run.
+
+**Limit.** The leader cannot wait for a gateway that is silent or lagging, or is of v0.4.0. Its query can still be aborted, if N is older than the grace window.
+
+**Tests.** `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot`.

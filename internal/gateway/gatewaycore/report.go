@@ -61,6 +61,7 @@ func (c *Core) hasUnreportedRenewal(now time.Duration) bool {
 func (c *Core) sendReport(now time.Duration) {
 	c.reportedAt = now
 	unreachable, faults := c.selector.startProbes(c.output.Probe, now)
+	oldestReadable := c.selector.historyReads.findOldestReadable(c.current, now)
 	if !c.connected {
 		return
 	}
@@ -71,6 +72,7 @@ func (c *Core) sendReport(now time.Duration) {
 		ArchivedSequence: c.archivedSequence,
 		BarrierRequested: c.isBarrierRequested,
 		TransferNumber:   c.offer.getTransferNumber(),
+		OldestReadable:   oldestReadable,
 		ProbeRequests:    unreachable,
 		WorkerFaults:     faults,
 		Site:             c.selector.site,

@@ -62,6 +62,7 @@ type Selector struct {
 	formerHolders   atomic.Pointer[formerHolders]
 	absentWorkers   absentWorkers
 	retiredReplicas retiredReplicas
+	historyReads    historyReads
 	joins           joinTable
 	latencies       latencyHistogram
 	throughput      throughputAverage

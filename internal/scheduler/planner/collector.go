@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -22,6 +23,7 @@ type Collector struct {
 	retries        keyqueue.Timers[retiredCopy]
 	expiryRetries  []placement.Version
 	expired        expiredCopies
+	inUse          []copyInUse
 	nextJoinScanAt time.Duration
 }
 
@@ -81,8 +83,12 @@ func (c *Collector) Plan(step *Step) {
 	if c.state.Settings().AreDeletionsPaused() {
 		return
 	}
+	c.dropUnusedCopies(step)
+	if step.IsFull() {
+		return
+	}
 	for entry := range c.retries.PopDue(step.Now) {
-		c.dropCopy(step, entry)
+		c.dropUnlessInUse(step, entry)
 		if step.IsFull() {
 			return
 		}
@@ -91,7 +97,7 @@ func (c *Collector) Plan(step *Step) {
 		return
 	}
 	for entry := range c.retired.PopDue(min(step.ExpiredNumber, c.state.Watermark())) {
-		c.dropCopy(step, entry)
+		c.dropUnlessInUse(step, entry)
 		if step.IsFull() {
 			return
 		}
@@ -129,6 +135,36 @@ func (c *Collector) expireVersions(step *Step) {
 		if step.IsFull() {
 			return
 		}
+	}
+}
+
+// copyInUse is a copy whose retention has ended, and which is kept at most until deadline.
+type copyInUse struct {
+	retiredCopy
+	deadline time.Duration
+}
+
+// isInUse reports whether a query that began before the version's expiry may still read it.
+func isInUse(version placement.Version, step *Step) bool {
+	isExpiring := version.Phase() == catalog.Expired || version.ReplacedAt() <= step.ExpiredNumber
+	return isExpiring && step.OldestReadable != 0 && step.OldestReadable < version.ReplacedAt()
+}
+
+func (c *Collector) dropUnusedCopies(step *Step) {
+	c.inUse = slices.DeleteFunc(c.inUse, func(entry copyInUse) bool {
+		if step.IsFull() || step.Now < entry.deadline && isInUse(entry.version, step) {
+			return false
+		}
+		c.dropCopy(step, entry.retiredCopy)
+		return true
+	})
+}
+
+func (c *Collector) dropUnlessInUse(step *Step, entry retiredCopy) {
+	if isInUse(entry.version, step) {
+		c.inUse = append(c.inUse, copyInUse{entry, step.Now + c.state.Retention()})
+	} else {
+		c.dropCopy(step, entry)
 	}
 }
 

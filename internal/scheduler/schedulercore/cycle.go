@@ -50,6 +50,7 @@ func (l *leader) runDueCycle(now time.Duration) {
 
 func (l *leader) planStep(now time.Duration) *planner.Step {
 	step := &planner.Step{Now: now, ArchivedSequence: l.getPublishableSequence(), ExpiredNumber: l.core.getExpiredNumber(now)}
+	step.OldestReadable = l.findOldestReadable(now)
 	l.expireSilentWorkers(now)
 	l.markPostponedSuspects(now)
 	step.MassFailure = l.isMassFailure(now) || l.awaitsInventories(now)

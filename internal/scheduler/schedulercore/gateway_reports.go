@@ -40,6 +40,7 @@ type gatewayTracker struct {
 	// renewalDeadline ends the wait for the lease of a process that requests barriers. It is zero for any other.
 	renewalDeadline time.Duration
 	transferNumber  uint64
+	oldestReadable  uint64
 	// hasReported is false for a gateway that is known only from an earlier term.
 	hasReported bool
 	// firstHeardAt is the start of the gateway's process or of this term.
@@ -120,7 +121,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	}
 	tracker.site, tracker.relayAddress = truncateMessage(report.GetSite()), parseRelayAddress(report.GetRelayAddress())
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
-	tracker.hasReported, tracker.transferNumber = true, report.GetTransferNumber()
+	tracker.hasReported, tracker.transferNumber, tracker.oldestReadable = true, report.GetTransferNumber(), report.GetOldestReadable()
 	if report.GetLacksParts() {
 		l.oldGateway = oldGatewayTimer{wasSeen: true, seenAt: now}
 	}
@@ -191,4 +192,19 @@ func (l *leader) getServedNumber(now time.Duration) uint64 {
 		}
 	}
 	return served
+}
+
+// findOldestReadable returns planner.Step.OldestReadable. A lagging gateway postpones no deletion.
+func (l *leader) findOldestReadable(now time.Duration) (oldest uint64) {
+	for _, processes := range l.gateways.byName.Scan {
+		for _, tracker := range processes {
+			switch {
+			case !tracker.hasReported:
+				return 1
+			case tracker.oldestReadable != 0 && !l.isGatewayLagging(tracker, now):
+				oldest = min(cmp.Or(oldest, tracker.oldestReadable), tracker.oldestReadable)
+			}
+		}
+	}
+	return oldest
 }

@@ -3021,9 +3021,11 @@ type GatewayReport struct {
 	// The number of the full snapshot that the gateway is receiving, or zero.
 	TransferNumber uint64 `protobuf:"varint,180,opt,name=transfer_number,json=transferNumber,proto3" json:"transfer_number,omitempty"`
 	// The host:port at which the gateway relays, or empty.
-	RelayAddress  string `protobuf:"bytes,210,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayAddress string `protobuf:"bytes,210,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
+	// The oldest snapshot that its queries may read, now or later. Zero if it has no snapshot, and from v0.4.0.
+	OldestReadable uint64 `protobuf:"varint,520,opt,name=oldest_readable,json=oldestReadable,proto3" json:"oldest_readable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -3180,6 +3182,13 @@ func (x *GatewayReport) GetRelayAddress() string {
 		return x.RelayAddress
 	}
 	return ""
+}
+
+func (x *GatewayReport) GetOldestReadable() uint64 {
+	if x != nil {
+		return x.OldestReadable
+	}
+	return 0
 }
 
 type VersionReads struct {
@@ -5022,7 +5031,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aholders\x18\x03 \x03(\rR\aholders\"=\n" +
 	"\x0eUpdateFragment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xfb\x06\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xa5\a\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -5043,7 +5052,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\vlacks_parts\x18\xbe\x01 \x01(\bR\n" +
 	"lacksParts\x12(\n" +
 	"\x0ftransfer_number\x18\xb4\x01 \x01(\x04R\x0etransferNumber\x12$\n" +
-	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddressJ\x04\b\n" +
+	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\x12(\n" +
+	"\x0foldest_readable\x18\x88\x04 \x01(\x04R\x0eoldestReadableJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"G\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +

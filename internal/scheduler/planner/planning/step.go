@@ -20,6 +20,8 @@ type Step struct {
 	Now time.Duration
 	// ExpiredNumber is the highest commit that is older than the retention.
 	ExpiredNumber uint64
+	// OldestReadable, unless zero, is the oldest snapshot that a gateway's query may read.
+	OldestReadable uint64
 	// ArchivedSequence is the last catalog record that the archive has. The cycle's command must carry it.
 	ArchivedSequence uint64
 	// MassFailure restricts repairs to last copies.
