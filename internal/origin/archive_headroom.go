@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"syscall"
 
 	"github.com/fathom-archive/chunksched/internal/base/diskspace"
@@ -20,15 +21,20 @@ const (
 	headroomCheckBytes = 4 << 20
 )
 
-// checkHeadroom returns ENOSPC unless size more bytes leave the headroom. A disk of unknown size passes.
-func checkHeadroom(directory string, size int64) error {
+// measureHeadroom returns the headroom and the free bytes of the disk of directory. A disk of unknown size has no limit.
+func measureHeadroom(directory string) (headroom, freeBytes float64) {
 	var status syscall.Statfs_t
 	if syscall.Statfs(directory, &status) != nil || status.Blocks == 0 {
-		return nil
+		return maxHeadroomBytes, math.Inf(1)
 	}
 	blockSize := float64(diskspace.GetFragmentSize(&status))
-	headroom := min(float64(status.Blocks)*blockSize/headroomDivisor, maxHeadroomBytes)
-	if float64(status.Bavail)*blockSize-float64(size) >= headroom {
+	return min(float64(status.Blocks)*blockSize/headroomDivisor, maxHeadroomBytes), float64(status.Bavail) * blockSize
+}
+
+// checkHeadroom returns ENOSPC unless size more bytes leave the headroom.
+func checkHeadroom(directory string, size int64) error {
+	headroom, freeBytes := measureHeadroom(directory)
+	if freeBytes-float64(size) >= headroom {
 		return nil
 	}
 	return fmt.Errorf("the disk is full but for %.0f MiB that the archive may need, so run `chunksched origin gc` or enlarge it: %w",

@@ -86,9 +86,8 @@ func Run(ctx context.Context, config Config) error {
 func serve(ctx context.Context, config Config, store *objectStore) error {
 	logger := cmp.Or(config.Logger, slog.Default())
 	registry := httpserver.NewRegistry()
-	archives := &reservedStore{
-		ArchiveStore: NewDirectoryStore(filepath.Join(config.DataDirectory, objectsDirectory)), reservePath: filepath.Join(config.DataDirectory, reserveFileName),
-	}
+	root := filepath.Join(config.DataDirectory, objectsDirectory)
+	archives := &reservedStore{ArchiveStore: NewDirectoryStore(root), root: root, reservePath: filepath.Join(config.DataDirectory, reserveFileName)}
 	_ = archives.fillReserve() // A full origin still serves reads, and each upload tries again.
 	handler := &objectHandler{store: store, archives: archives, logger: logger}
 	server := httpserver.Config{Handler: httpserver.LimitStalls(stallTimeout, handler), Logger: logger}
