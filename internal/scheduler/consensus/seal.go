@@ -194,10 +194,10 @@ func compareNominees(a, b *nodeStatus) int {
 	return cmp.Or(cmp.Compare(a.RecoveryRank, b.RecoveryRank), cmp.Compare(b.Last.Term, a.Last.Term), cmp.Compare(b.Last.Index, a.Last.Index), cmp.Compare(a.Name, b.Name))
 }
 
-// getRank makes a member give way if it cannot read the archive, and take turns if its recoveries fail.
+// getRank makes a member give way if it reads no archive, and take turns if its recoveries fail.
 func (a *archiveState) getRank() uint32 {
 	const attemptsPerTurn = 3
-	if a.readProblem.Load() != nil {
+	if a.readProblem.Load() != nil || a.isAbsent.Load() {
 		return math.MaxUint32
 	}
 	return a.attemptCount.Load() / attemptsPerTurn
@@ -220,6 +220,9 @@ func (n *Node) watchArchive() {
 			continue
 		}
 		seal, err := n.followSeal()
+		if seal == nil && err == nil {
+			err = n.checkPeersHaveNoArchive()
+		}
 		n.recordArchiveProblem(&n.archive.readProblem, err)
 		statuses := n.listWorkingMembers()
 		nominee, delay := selectNominee(statuses), n.getTimeouts().dial
@@ -250,6 +253,16 @@ func (n *Node) watchArchive() {
 			n.recordArchiveProblem(&n.archive.recoveryProblem, err)
 		}
 	}
+}
+
+// checkPeersHaveNoArchive is for a node that finds none.
+func (n *Node) checkPeersHaveNoArchive() error {
+	for _, p := range n.peers {
+		if status := p.getStatus(); status != nil && status.Verdict.HeadID != "" {
+			return fmt.Errorf("its store has none, but %s reads %s: give all schedulers the same --archive", p.name, status.Verdict.URL)
+		}
+	}
+	return nil
 }
 
 func (n *Node) recordArchiveProblem(problem *atomic.Pointer[string], err error) {
