@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -306,11 +307,15 @@ func TestUnmountedDirectoryNeverBecomesTheArchive(t *testing.T) {
 	require.ErrorIs(t, f.CheckAccess(t.Context(), 4), archive.ErrDamaged)
 	require.NoError(t, os.Rename(mountPoint, mountPoint+"-mounted"))
 	require.ErrorIs(t, f.CheckAccess(t.Context(), 3), archive.ErrNotFound)
+	require.ErrorIs(t, writer.RecordHeadNumber(t.Context()), archive.ErrDamaged)
+	require.NoDirExists(t, mountPoint)
+	// Release 0.4.0 writes that object.
+	require.NoError(t, os.CopyFS(mountPoint, fstest.MapFS{"heads/00000000000000000003": {}}))
 	for range 2 {
 		assert.ErrorIs(t, writer.FindDamage(t.Context()), archive.ErrDamaged)
 		assert.ErrorIs(t, writer.AddCheckpoint(t.Context(), func() archive.CheckpointSource { return listSource(records) }), archive.ErrDamaged)
 		assert.ErrorIs(t, writer.Append(t.Context(), newState(records, 3)), archive.ErrDamaged)
-		require.NoError(t, writer.RecordHeadNumber(t.Context()))
+		assert.ErrorIs(t, writer.RecordHeadNumber(t.Context()), archive.ErrDamaged)
 		assert.ErrorIs(t, f.NewWriter().Append(t.Context(), newState(records, 3)), archive.ErrDamaged)
 		assert.ErrorIs(t, f.CheckAccess(t.Context(), 3), archive.ErrDamaged)
 	}

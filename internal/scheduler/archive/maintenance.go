@@ -87,6 +87,10 @@ func (w *Writer) RecordHeadNumber(ctx context.Context) error {
 	if head == nil || head.Number == w.recordedNumber {
 		return nil
 	}
+	// The write would create an absent directory, and make a copy that was put back look truncated.
+	if err := w.checkHeadExists(ctx, head); err != nil {
+		return err
+	}
 	err := w.createObject(ctx, headDirectory, formatNumber(head.Number), head.Hash[:])
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return w.addURL(fmt.Errorf("mark segment %d: %w", head.Number, err))
