@@ -117,6 +117,23 @@ func (s *Set) ListArchiveStores(name string) []ArchiveStore {
 	return stores
 }
 
+// ListFormerArchiveStores returns the stores that the moves of origins relocate to storeURL, a result of ArchiveStore.URL.
+func (s *Set) ListFormerArchiveStores(storeURL string) (stores []ArchiveStore) {
+	current, err := parseLocation(storeURL)
+	if err != nil {
+		return nil
+	}
+	for _, origin := range s.origins {
+		if moved, isMoved := origin.backend.(movedBackend); isMoved && moved.current.prefix.contains(current) {
+			key := strings.TrimPrefix(strings.TrimPrefix(current.key, moved.current.prefix.key), "/")
+			if store, err := s.OpenFormerArchiveStore(moved.former.join(key).String()); err == nil {
+				stores = append(stores, store)
+			}
+		}
+	}
+	return stores
+}
+
 // ErrConditionIgnored is the ErrUnusableStore of a store that accepts a second write of one key.
 var ErrConditionIgnored = fmt.Errorf("%w: it ignores %s: *, so a write can replace an object", ErrUnusableStore, conditionHeader)
 

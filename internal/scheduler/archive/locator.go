@@ -65,6 +65,14 @@ func (l *Locator) openOtherEnd(current *Archive, archiveURL string) (*Archive, e
 	return l.newArchive(store), nil
 }
 
+// ListFormerLocations returns the archives that the moves of origins relocate to current.
+func (l *Locator) ListFormerLocations(current *Archive) (archives []*Archive) {
+	for _, store := range l.origins.ListFormerArchiveStores(current.URL()) {
+		archives = append(archives, l.newArchive(store))
+	}
+	return archives
+}
+
 func (l *Locator) newArchive(store origin.ArchiveStore) *Archive {
 	return &Archive{store: store, credentials: l.credentials, locator: l}
 }
@@ -97,18 +105,30 @@ func (l *Locator) Find(ctx context.Context, recordedURL string) (*Archive, error
 	return found, err
 }
 
+// FindConfigured is Find among the configured archives. An origin that does not answer does not hide that of knownURL, which may be empty.
+func (l *Locator) FindConfigured(ctx context.Context, knownURL string) (*Archive, error) {
+	found, err := l.findConfigured(ctx, knownURL)
+	if err == nil {
+		found, err = l.followMoves(ctx, found)
+	}
+	if errors.Is(err, ErrNotFound) {
+		return found, nil
+	}
+	return found, err
+}
+
 // SelectTarget returns the archive to which a leader writes. That is the one of recordedURL only while
 // the configuration covers it, because schedulers with empty disks have nothing else to find it by.
 func (l *Locator) SelectTarget(ctx context.Context, recordedURL string) (*Archive, error) {
 	if candidate := l.findCandidate(recordedURL); candidate != nil {
 		return candidate, nil
 	}
-	return l.findConfigured(ctx)
+	return l.findConfigured(ctx, "")
 }
 
 // CheckStore returns an error that names --archive, unless the configured store is usable.
 func (l *Locator) CheckStore(ctx context.Context) error {
-	found, err := l.findConfigured(ctx)
+	found, err := l.findConfigured(ctx, "")
 	if err != nil {
 		return err
 	}
@@ -121,7 +141,7 @@ func (l *Locator) CheckStore(ctx context.Context) error {
 // CheckStoreIsEmpty fails if the configured store has an archive. A state that predates the
 // archive cannot tell whether that one continues it or was abandoned.
 func (l *Locator) CheckStoreIsEmpty(ctx context.Context) error {
-	found, err := l.findConfigured(ctx)
+	found, err := l.findConfigured(ctx, "")
 	if err != nil {
 		return err
 	}
@@ -136,7 +156,7 @@ func (l *Locator) CheckStoreIsEmpty(ctx context.Context) error {
 
 // findConfigured returns the first candidate that has an archive, or else the first usable one.
 // A candidate that does not answer, or denies a read, may have the archive, so it prevents the second choice.
-func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
+func (l *Locator) findConfigured(ctx context.Context, knownURL string) (*Archive, error) {
 	var emptyCandidates []*Archive
 	var refusals []string
 	var failure, deniedRead error
@@ -149,7 +169,7 @@ func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
 	}
 	for _, candidate := range l.candidates {
 		switch _, err := candidate.ReadHead(ctx); {
-		case err == nil && failure == nil:
+		case err == nil && (failure == nil || candidate.URL() == knownURL && !provesPresence(failure)):
 			return candidate, nil
 		case errors.Is(err, ErrNotFound):
 			emptyCandidates = append(emptyCandidates, candidate)

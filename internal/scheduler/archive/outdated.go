@@ -20,13 +20,20 @@ func provesAbsence(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnusable) || errors.Is(err, origin.ErrStoreDenied)
 }
 
+// provesPresence reports whether an error of ReadHead shows that the store has an archive.
+func provesPresence(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, ErrForeign) }
+
 // CheckIsOnlyArchive fails unless each other configured store has no archive, or one that points to found.
 // Epochs and sequences do not order two archives, because a recovery may have continued the outdated one.
-func (l *Locator) CheckIsOnlyArchive(ctx context.Context, found *Archive) error {
+// A store that does not answer passes if knownURL, the archive of the newest disk, is that of found: a move would be on that disk.
+func (l *Locator) CheckIsOnlyArchive(ctx context.Context, found *Archive, knownURL string) error {
 	const advice = "give each scheduler --archive with the URL that 'chunksched status' showed last"
 	for _, candidate := range l.listOtherCandidates(found) {
+		if l.isMovedOrigin(found.URL(), candidate) {
+			continue
+		}
 		switch end, err := l.followMoves(ctx, candidate); {
-		case provesAbsence(err):
+		case provesAbsence(err), err != nil && !provesPresence(err) && knownURL == found.URL():
 		case err != nil:
 			return fmt.Errorf("the archive may have moved from %s to another origin (%s): repair that origin, or %s", found.URL(), err.Error(), advice)
 		case end.URL() != found.URL():

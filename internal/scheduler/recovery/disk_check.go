@@ -92,8 +92,8 @@ func (m *Manager) checkDiskIsReplaceable(ctx context.Context, recovery *consensu
 }
 
 func (m *Manager) isURLOf(archiveURL string, found *archive.Archive) bool {
-	if archiveURL == "" {
-		return false
+	if archiveURL == "" || archiveURL == found.URL() {
+		return archiveURL != ""
 	}
 	named, err := m.archiveLocator.OpenURL(archiveURL)
 	return err == nil && named.URL() == found.URL()

@@ -77,18 +77,22 @@ func (m *Manager) findArchive(ctx context.Context) (found *archive.Archive, head
 	if err != nil {
 		return nil, nil, err
 	}
-	isMissing := func(recordedURL string) bool {
-		if found, err = m.archiveLocator.Find(ctx, recordedURL); err == nil {
-			head, err = found.ReadHead(ctx)
+	isMissing := func(find func(context.Context, string) (*archive.Archive, error)) bool {
+		if found, err = find(ctx, reference.URL); err == nil {
+			if head, err = found.ReadHead(ctx); err == nil || errors.Is(err, archive.ErrNotFound) {
+				if former, formerHead := m.findUnmovedArchive(ctx, found, head, reference.URL); former != nil {
+					found, head, err = former, formerHead, nil
+				}
+			}
 		}
 		return errors.Is(err, archive.ErrNotFound) || errors.Is(err, archive.ErrUnusable)
 	}
 	switch {
-	case !isMissing(""):
+	case !isMissing(m.archiveLocator.FindConfigured):
 	case reference.URL == "":
 		// An unusable store, such as a proxy that answers instead of the origin, does not prove that no archive exists.
 		return nil, nil, err
-	case isMissing(reference.URL):
+	case isMissing(m.archiveLocator.Find):
 		return nil, nil, fmt.Errorf("archive %s is missing (%s)", reference.URL, err.Error())
 	}
 	if err == nil && reference.URL != "" && reference.ClusterID != head.ClusterId && reference.ClusterID != decodeSealPayload(head).ReplacedClusterID {

@@ -40,6 +40,8 @@ type Manager struct {
 	conflictFailure atomic.Pointer[error]
 	// reference is the last archiveReference that was read or written, or nil.
 	reference atomic.Pointer[archiveReference]
+	// isMoveComplete is the result of hasCompletedMove, once that is true.
+	isMoveComplete atomic.Bool
 	// restoreSlots bounds the number of further catalogs in memory.
 	restoreSlots *semaphore.Weighted
 }

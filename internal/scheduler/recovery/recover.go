@@ -30,7 +30,7 @@ const (
 // sealPayload is a stored format.
 type sealPayload struct {
 	FounderIDs []string `json:"founder_ids"`
-	// ReplacedClusterID is that of the cluster that a backup or a copy has replaced.
+	// ReplacedClusterID is that of the cluster that a backup or a copy has last replaced. Later seals repeat it, for a disk that has not caught up since.
 	ReplacedClusterID string `json:"replaced_cluster_id,omitempty"`
 	// SealCount counts the seals since a recovery last ended, this one included.
 	SealCount int `json:"seal_count,omitempty"`
@@ -69,7 +69,7 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 	if err := checkAddresses(head, recovery); err != nil {
 		return err
 	}
-	if err := m.archiveLocator.CheckIsOnlyArchive(ctx, found); err != nil {
+	if err := m.archiveLocator.CheckIsOnlyArchive(ctx, found, m.GetArchiveURL()); err != nil {
 		return err
 	}
 	archived, head, err := loadCatalog(ctx, found)
@@ -147,6 +147,7 @@ func (m *Manager) sealArchive(ctx context.Context, recovery *consensus.Recovery,
 	payload.IsAuthorized, payload.IsFromEmptyDisk = recovery.IsAuthorized || recovery.IsCopy, m.GetArchiveURL() == ""
 	if payload.FounderIDs = recovery.FounderIDs; state.ClusterID() == head.ClusterId {
 		maps.Copy(seal.Schedulers, head.Schedulers)
+		payload.ReplacedClusterID = decodeSealPayload(head).ReplacedClusterID
 	} else {
 		payload.ReplacedClusterID = head.ClusterId
 	}
