@@ -92,3 +92,40 @@ func TestRecoveryDuringAMoveOfTheOriginUsesTheFormerArchive(t *testing.T) {
 		})
 	}
 }
+
+func TestDiskThatStoppedBeforeItRecordedTheArchiveFollowsTheNextSeal(t *testing.T) {
+	w := newWorkspace(t)
+	schedulers := w.startWithRows(1, 1, "heartbeat_interval=500ms").getSchedulers()
+	w.waitUntilSchedulersRecover()
+	waitUntilDiskNamesArchive(t, schedulers[2], "_chunksched-archive")
+	killNode(t, *schedulers[2])
+	require.NoError(t, os.Remove(schedulers[2].DataDirectory+"/archive.json"))
+	w.rebootSchedulers(schedulers[:2], keepDisk)
+	w.waitForEpoch(1)
+	w.startSchedulers(schedulers[2:], keepDisk)
+	waitUntilNodeIsReady(t, *schedulers[2])
+}
+
+func TestUnconvertedDiskOfTheFormerLeaderPreventsNoRecovery(t *testing.T) {
+	c := startReleasedCluster(t)
+	origin, schedulers := c.dev.listNodes("origin")[0], c.dev.getSchedulers()
+	c.upgradeNode(&origin)
+	c.release.runCommand("leader transfer %s", schedulers[0].Name)
+	for _, follower := range schedulers[1:] {
+		c.upgradeNode(follower)
+		waitUntilNodeIsReady(t, *follower)
+		c.waitUntilSchedulersAreRestartable()
+	}
+	killNode(t, *schedulers[0])
+	waitUntil(t, "the state is converted", c.isConverted)
+	c.runCommand("dataset create acknowledged")
+	for _, follower := range schedulers[1:] {
+		waitUntilDiskNamesArchive(t, follower, "_chunksched-archive")
+		killNode(t, *follower)
+	}
+	schedulers[0].Command[0] = binaryPath
+	c.startSchedulers(schedulers, keepDisk)
+	waitUntilNodeIsReady(t, *schedulers[0])
+	c.waitForEpoch(1)
+	require.Contains(t, c.runCommand("dataset list"), "acknowledged")
+}

@@ -6,8 +6,8 @@
 
 **Cause.** A node reports a sequence without its epoch, and these were sequences of the history whose loss had been accepted.
 
-**Fix.** A recovery ignores the sequence of a node whose epoch precedes the last accepted loss, and one whose signed proof does.
+**Fix.** A recovery ignores the sequence of a node whose epoch precedes the last accepted loss, and one whose signed proof does. Two more testers then showed it with a gateway, and a reboot within a heartbeat interval of the fill. A gateway therefore forgets its sequence when it enters a new epoch of a cluster that has lost numbers.
 
-**Limit.** A node without a proof that got the fill's epoch, and no sequence of it, still counts. That needs a second recovery within a heartbeat interval, or a worker of v0.4.0 that missed the fill and reconnects during the recovery. `recover` ends the wait.
+**Limit.** A node of v0.4.0 that got the fill's epoch, and no sequence of it, still counts. That needs a second recovery within a heartbeat interval, or a worker of v0.4.0 that missed the fill and reconnects during the recovery. `recover` ends the wait.
 
-**Test.** `TestNodesThatMissedAnAcceptedLossReportNoRollback`.
+**Tests.** `TestNodesThatMissedAnAcceptedLossReportNoRollback`, `TestSequenceOfALostHistoryIsNotReportedWithTheNextEpoch`.
