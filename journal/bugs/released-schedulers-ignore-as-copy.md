@@ -6,7 +6,7 @@
 
 **Cause.** The flag was a field of an existing request, and that release checks only changes and datasets for unknown fields.
 
-**Fix.** `DeclareCopy` and `RestoreAsCopy` are procedures of their own, which that release refuses. A test lists every request field that it lacks, with the reason why it is safe to send; no other was unsafe.
+**Fix.** `DeclareCopy` and `RestoreAsCopy` are procedures of their own, which that release refuses. A test lists every request field that it would ignore, with the reason why it is safe to send; no other was unsafe.
 
 **Cost.** The copy's schedulers must be upgraded first. Without a leader, the refusal takes the client's 15 s of retries.
 

@@ -18,10 +18,6 @@ import (
 // newRequestFields says, for each field that v0.4.0 lacks, why sending it to that release is safe. A field that it
 // would ignore, and then do what the caller has not asked for, needs a new procedure instead, which it refuses.
 var newRequestFields = map[string]string{
-	"ChangeRequest.after_changes=103":         "refused, like every unknown field of a change",
-	"ChangeRequest.damaged_version=104":       "refused, like every unknown field of a change",
-	"ChunkSpec.validated_keys=171":            "refused, like every unknown field of a change",
-	"Dataset.key_field_since=290":             "refused, like every unknown field of a dataset",
 	"DeleteDatasetRequest.conditional_name=7": "refused, because name is then empty",
 	"DeleteDatasetRequest.based_on=6":         "sent only with conditional_name",
 	"DeleteDatasetRequest.cancel_pending=8":   "sent only with conditional_name",
@@ -30,8 +26,12 @@ var newRequestFields = map[string]string{
 	"GetSettingsRequest.requires_proof=1":     "ignored: the call changes nothing, and answers as to a client of v0.4.0",
 }
 
-// collectFields adds the fields and enum values of message and of all nested messages.
+// collectFields adds the fields and enum values of message and of all nested messages. It omits
+// changes and datasets, in which v0.4.0 refuses every unknown field, at any depth.
 func collectFields(message protoreflect.MessageDescriptor, names map[string]bool) {
+	if message.Name() == "ChangeRequest" || message.Name() == "Dataset" {
+		return
+	}
 	for index := range message.Fields().Len() {
 		field := message.Fields().Get(index)
 		name := fmt.Sprintf("%s.%s=%d", message.Name(), field.Name(), field.Number())
@@ -50,7 +50,7 @@ func collectFields(message protoreflect.MessageDescriptor, names map[string]bool
 }
 
 func TestEveryRequestFieldThatTheReleaseLacksIsSafeToSendToIt(t *testing.T) {
-	// The file has the procedures of v0.4.0, and the result of collectFields for their requests.
+	// The file has the procedures of v0.4.0, and the fields and enum values of their requests.
 	content, err := os.ReadFile("testdata/14252be6-requests.txt")
 	require.NoError(t, err)
 	released, current := strings.Fields(string(content)), map[string]bool{}
