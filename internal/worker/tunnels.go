@@ -84,8 +84,6 @@ func (w *worker) createTunnels(stored storedState) {
 
 // observeRoute follows an update that the core has received. The caller holds mutex.
 func (w *worker) observeRoute(update *pb.WorkerUpdate) {
-	// These are the routes to peers.
-	w.fetcher.observeJoins(w.ctx, update.GetAssignment())
 	if list := update.GetHeartbeat().GetRelays(); list != nil {
 		w.tunnels.SetRelays(list.GetRelays())
 	}

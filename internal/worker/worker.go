@@ -271,6 +271,7 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 				}
 			}
 		}
+		w.fetcher.observeJoins(w.ctx, update.GetAssignment())
 		w.observeRoute(update)
 		w.logCondition()
 	})
