@@ -16,9 +16,6 @@ import (
 const (
 	// engineBufferSize is all that is buffered of one worker's answer.
 	engineBufferSize = 32 << 10
-	// backupBlockSize is how much of an answer two operators must have agreed on before it overtakes a running one.
-	// Engines whose row order varies rarely do, and could not complete the answer.
-	backupBlockSize = 256 << 10
 	// minWindowBytes in a silence timeout is far less than a share of a busy uplink, to which backups would only add load.
 	minWindowBytes = 8 << 10
 	// stallQueueLength only saves time, because a stalled request reports again after each silence timeout.
@@ -32,16 +29,14 @@ const (
 	replicaSource sourceKind = iota
 	// detourSource asks the worker of a request whose link has failed, through other nodes.
 	detourSource
-	// agreedSource runs beside a slow source. That one's engine may be healthy, so a single other worker must not replace it.
-	agreedSource
 )
 
-// engineSource is one request. Its goroutine uses only kind and proceed.
+// engineSource is one request. Its goroutine uses only proceed.
 type engineSource struct {
 	kind sourceKind
 	// origin is the request that a detourSource repeats.
 	origin stalledRequest
-	// worker is nil before the header, and for an agreedSource.
+	// worker is nil before the header.
 	worker *Worker
 	// digest covers the first offset bytes of its answer.
 	digest        hash.Hash
@@ -76,44 +71,23 @@ func (s *engineSource) addBytes(data []byte) {
 	s.offset += int64(len(data))
 }
 
-func (s *engineSource) run(ctx context.Context, open func(context.Context) (*Reader, error), blocks chan<- engineBlock) {
-	reader, err := open(ctx)
+func (s *engineSource) run(ctx context.Context, open func(context.Context) (*replicaStream, error), blocks chan<- engineBlock) {
+	stream, err := open(ctx)
 	if err != nil {
 		s.submitBlock(ctx, blocks, engineBlock{source: s, err: err})
 		return
 	}
-	defer reader.Close()
+	defer stream.closeStream()
 	var buffer []byte
-	for next := (engineBlock{source: s, contentType: reader.contentType}); ; {
-		switch stream := reader.stream.(type) {
-		case *agreementStream:
-			next.worker = stream.accepted.worker
-		case *replicaStream:
-			next.worker, next.connection = stream.latestWorker, stream.getConnection()
-		}
+	for next := (engineBlock{source: s, contentType: stream.transfer.attempt.response.ContentType}); ; {
+		next.worker, next.connection = stream.latestWorker, stream.getConnection()
 		if !s.submitBlock(ctx, blocks, next) {
 			return
 		}
-		if s.kind == agreedSource {
-			next.data, next.err = readAgreedBlock(reader)
-			continue
-		}
 		buffer = slices.Grow(buffer, engineBufferSize)
-		count, err := reader.Read(buffer[:engineBufferSize])
+		count, err := stream.Read(buffer[:engineBufferSize])
 		next.data, next.err = buffer[:count], err
 	}
-}
-
-// readAgreedBlock returns no data with a failure.
-func readAgreedBlock(reader io.Reader) ([]byte, error) {
-	data, err := io.ReadAll(io.LimitReader(reader, backupBlockSize))
-	switch {
-	case err != nil:
-		return nil, err
-	case len(data) < backupBlockSize:
-		return data, io.EOF
-	}
-	return data, nil
 }
 
 // submitBlock reports whether the source must read another block.
@@ -151,14 +125,6 @@ func (s *engineStream) newSourceTarget(source *engineSource, isEligible func(*Wo
 	return target
 }
 
-func (q *Query) openEngineReplica(ctx context.Context, chunk *Chunk, target readTarget) (*Reader, error) {
-	stream, err := q.openStream(ctx, chunk, target)
-	if err != nil {
-		return nil, err
-	}
-	return &Reader{stream: stream, size: -1, contentType: stream.transfer.attempt.response.ContentType}, nil
-}
-
 // startReplicaSource asks the workers that are not in askedWorkers, and then those that are joining the chunk's parts.
 func (s *engineStream) startReplicaSource() {
 	source, askedWorkers := &engineSource{kind: replicaSource}, maps.Clone(s.askedWorkers)
@@ -166,15 +132,15 @@ func (s *engineStream) startReplicaSource() {
 		_, wasAsked := askedWorkers[worker.Name]
 		return !wasAsked
 	})
-	s.addSource(source, func(ctx context.Context) (*Reader, error) {
+	s.addSource(source, func(ctx context.Context) (*replicaStream, error) {
 		for {
 			askedCount := 0
 			if len(s.chunk.Replicas) == 0 {
 				askedCount = countOperators(s.query.rankReplicas(s.chunk))
 			}
-			reader, err := s.query.openEngineReplica(ctx, s.chunk, target)
+			stream, err := s.query.openStream(ctx, s.chunk, target)
 			if err == nil || target.operator != "" {
-				return reader, err
+				return stream, err
 			}
 			if err := s.query.awaitFurtherOperator(ctx, s.chunk, askedCount, err); err != nil {
 				return nil, err
@@ -210,57 +176,32 @@ func (s *engineStream) startDetour(stalled stalledRequest) {
 	}
 	source := &engineSource{kind: detourSource, origin: stalled}
 	target := s.newSourceTarget(source, func(worker *Worker) bool { return worker.Name == stalled.workerName })
-	s.addSource(source, func(ctx context.Context) (*Reader, error) { return s.query.openEngineReplica(ctx, s.chunk, target) })
+	s.addSource(source, func(ctx context.Context) (*replicaStream, error) { return s.query.openStream(ctx, s.chunk, target) })
 }
 
-// startBackup follows a window without progress. It doubles the window, which bounds the requests beside a healthy engine that pauses.
+// startBackup follows a window without progress. No backup runs beside a running worker: its engine may be healthy,
+// and a backup would occupy a slot that another engine then refuses to a query. Doubling the window bounds the requests.
 func (s *engineStream) startBackup() {
-	isOpening := func(source *engineSource) bool { return source.kind == replicaSource && source.worker == nil }
-	switch {
-	case slices.ContainsFunc(s.sources, isOpening):
-		// Its read bypasses silent replicas.
-		return
-	case !slices.ContainsFunc(s.sources, s.hasRunningWorker):
+	if !slices.ContainsFunc(s.sources, s.mayStillAnswer) {
 		s.startReplicaSource()
-	case s.isIrreproducible || s.findAgreedSource() != nil:
-		return
-	default:
-		request := *s.target.engine
-		request.SkipAgreement = false
-		s.addSource(&engineSource{kind: agreedSource}, func(ctx context.Context) (*Reader, error) {
-			return s.query.OpenEngine(ctx, s.chunk, s.target.from, s.target.to, request)
-		})
+		s.progress.length *= 2
 	}
-	s.progress.length *= 2
 }
 
-func (s *engineStream) hasRunningWorker(source *engineSource) bool {
+func (s *engineStream) mayStillAnswer(source *engineSource) bool {
 	if source.worker == nil {
-		return source.hasAddedBytes
+		// The read of a replicaSource bypasses silent replicas.
+		return source.kind == replicaSource
 	}
 	router := s.query.router
 	newest := router.workerIndex.findWorker(router.selector.Snapshot(), source.worker.Name)
 	return newest != nil && router.selector.IsRunning(newest, router.getTime())
 }
 
-func (s *engineStream) findAgreedSource() *engineSource {
-	if index := slices.IndexFunc(s.sources, func(source *engineSource) bool { return source.kind == agreedSource }); index >= 0 {
-		return s.sources[index]
-	}
-	return nil
-}
-
-// observeBlock cancels a backup that has added nothing by the time that a worker's answer flows again.
 func (s *engineStream) observeBlock(block engineBlock) {
-	if block.source.kind == agreedSource || block.worker == nil {
-		return
-	}
-	block.source.worker, s.askedWorkers[block.worker.Name] = block.worker, false
-	if !s.progress.recordBlock(block) {
-		return
-	}
-	if backup := s.findAgreedSource(); backup != nil && !backup.hasAddedBytes {
-		s.removeSource(backup)
+	if block.worker != nil {
+		block.source.worker, s.askedWorkers[block.worker.Name] = block.worker, false
+		s.progress.recordBlock(block)
 	}
 }
 
@@ -274,16 +215,14 @@ type progressWindow struct {
 	socketCount int64
 }
 
-// recordBlock reports whether the window has reached minWindowBytes, and then starts the next.
-func (w *progressWindow) recordBlock(block engineBlock) bool {
+// recordBlock starts the next window once the current one has reached minWindowBytes.
+func (w *progressWindow) recordBlock(block engineBlock) {
 	if w.connection = block.connection; w.connection != nil {
 		w.socketCount = w.connection.GetReceivedCount()
 	}
-	if w.byteCount += len(block.data); w.byteCount < minWindowBytes {
-		return false
+	if w.byteCount += len(block.data); w.byteCount >= minWindowBytes {
+		w.byteCount, w.waitTime = 0, 0
 	}
-	w.byteCount, w.waitTime = 0, 0
-	return true
 }
 
 // recordWait takes the block, if any, that has ended the wait, and reports whether a window has ended without progress.

@@ -179,13 +179,12 @@ func (s *engineStream) continueSource(block engineBlock) {
 	}
 	s.removeSource(source)
 	s.failures = append(s.failures, block.err)
-	s.isIrreproducible = s.isIrreproducible || errors.Is(block.err, ErrNoAgreement)
 	if source.worker != nil {
 		s.askedWorkers[source.worker.Name] = source.hasAddedBytes
 	}
 }
 
-func (s *engineStream) addSource(source *engineSource, open func(context.Context) (*Reader, error)) {
+func (s *engineStream) addSource(source *engineSource, open func(context.Context) (*replicaStream, error)) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	source.cancel, source.digest, source.proceed = cancel, sha256.New(), make(chan struct{}, 1)
 	s.sources = append(s.sources, source)

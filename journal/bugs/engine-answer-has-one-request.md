@@ -6,18 +6,17 @@
 
 **Cause.** A request could be neither replaced after its first byte, nor repeated while it was pending.
 
-**Fix.** `engineStream` runs further requests beside a silent one, and never aborts that. It hashes each answer, and a request continues the stream only if it has repeated all returned bytes. Three events start one:
+**Fix.** `engineStream` runs further requests beside a silent one, and never aborts that. It hashes each answer, and a request continues the stream only if it has repeated all returned bytes. Two events start one:
 
 | event | further request |
 | --- | --- |
 | the path check finds that the worker answers only through other nodes | the same worker, by a detour |
 | every request has broken, or its worker has stopped | any other replica, and last the same one |
-| a running worker sends under 8 KiB in a silence timeout | an agreement of two operators |
 
-Each of the regressions of the [first](one-worker-holds-a-read.md) [attempts](silent-attempts-are-never-examined.md) has its rule. One faulty engine cannot overtake a healthy one, because that takes two operators. A link that returns delivers the first computation. The threshold is 1/768 of the former one, and counts the socket's bytes, so 30 queries on busy uplinks make 30 requests.
+Each of the regressions of the [first](one-worker-holds-a-read.md) [attempts](silent-attempts-are-never-examined.md) has its rule. One faulty engine cannot overtake a healthy one, because nothing overtakes a running worker. A link that returns delivers the first computation. 30 queries on busy uplinks make 30 requests.
 
-**Cost.** Each answer is hashed once more. A healthy engine that pauses after its first bytes has its query computed by two or three further workers, at doubling intervals.
+**Cost.** Each answer is hashed once more.
 
-**Limits.** A replacement that ends exactly at the break is refused, because a failing engine can end after a header that all share. So a break between the last byte and the end of the response still aborts. An answer that no second run repeats cannot be continued by any rule. A worker that trickles above the threshold keeps its answer: its length is unknown, so it cannot be told from a slow link.
+**Limits.** A replacement that ends exactly at the break is refused, because a failing engine can end after a header that all share. So a break between the last byte and the end of the response still aborts. An answer that no second run repeats cannot be continued by any rule. A running worker that stalls or trickles keeps its answer: the rule that overtook it was [undone](backups-harm-healthy-engine-answers.md).
 
-**Tests.** `TestBrokenEngineAnswerContinuesOnAnotherReplica`, `TestTricklingOrStalledEngineIsOvertaken`, `TestRunningEngineQueryNoticesAFailedLink`, `TestEngineQueryOnALinkThatDropsLargePacketsGetsADetour`, and the tests in `router/engine_sources_test.go`.
+**Tests.** `TestBrokenEngineAnswerContinuesOnAnotherReplica`, `TestRunningEngineQueryNoticesAFailedLink`, `TestEngineQueryOnALinkThatDropsLargePacketsGetsADetour`, and the tests in `router/engine_sources_test.go`.
