@@ -45,10 +45,13 @@ func newSchemaCache() *schemaCache {
 	return cache
 }
 
-// schemaReadLocks admits one read of each schema at a time, so that one dataset cannot take all memory for footers.
-type schemaReadLocks struct{ byKey sync.Map }
+// schemaReadLocks keeps one dataset from taking all memory for footers.
+type schemaReadLocks = readLocks[schemaKey]
 
-func (l *schemaReadLocks) lockSchema(ctx context.Context, key schemaKey) (unlock func(), err error) {
+// readLocks admits one read for each key at a time.
+type readLocks[Key comparable] struct{ byKey sync.Map }
+
+func (l *readLocks[Key]) lockKey(ctx context.Context, key Key) (unlock func(), err error) {
 	unlocked := make(chan struct{})
 	for {
 		holder, isLocked := l.byKey.LoadOrStore(key, unlocked)
@@ -94,7 +97,7 @@ func (e *exchange) describeSchema(chunk *router.Chunk) (*chunkSchema, error) {
 	}
 	ctx, cancel := context.WithDeadline(e.request.Context(), e.query.Deadline())
 	defer cancel()
-	unlock, err := e.server.schemaReads.lockSchema(ctx, key)
+	unlock, err := e.server.schemaReads.lockKey(ctx, key)
 	if err != nil {
 		return nil, newProblem(codeQueryTimeout, "earlier reads of the schema of version %d took all of max_query_duration", chunk.Version)
 	}

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -30,33 +32,46 @@ type tableIdentity struct {
 	offset int64
 }
 
-// verifiedTableSet holds the tables that match their checksums.
-type verifiedTableSet = lru.Cache[tableIdentity, struct{}]
+// verifiedTableSet lets all requests for a table share one check of its checksum.
+type verifiedTableSet struct {
+	// verdicts holds nil for a table that matches, and otherwise its format.ErrInvalidZip.
+	verdicts *lru.Cache[tableIdentity, error]
+	reads    readLocks[tableIdentity]
+}
 
 func newVerifiedTableSet() *verifiedTableSet {
-	set, _ := lru.New[tableIdentity, struct{}](maxCachedDirectories) // The size is positive.
-	return set
+	verdicts, _ := lru.New[tableIdentity, error](maxCachedDirectories) // The size is positive.
+	return &verifiedTableSet{verdicts: verdicts}
 }
 
 // verifyTable repeats a check that v0.4.0 did not make at the publication. It is safe for concurrent use.
 func (e *exchange) verifyTable(ctx context.Context, chunk *router.Chunk, table format.Table) error {
-	identity := tableIdentity{chunk.Root, table.Offset}
+	tables, identity := e.server.verifiedTables, tableIdentity{chunk.Root, table.Offset}
 	if table.Checksum == 0 || table.Size == 0 || table.Size > maxVerifiedTableSize {
 		return nil
 	}
-	if _, isVerified := e.server.verifiedTables.Get(identity); isVerified {
-		return nil
+	if verdict, isCached := tables.verdicts.Get(identity); isCached {
+		return verdict
+	}
+	lockContext, cancel := context.WithDeadline(ctx, e.query.Deadline())
+	defer cancel()
+	unlock, err := tables.reads.lockKey(lockContext, identity)
+	if err != nil {
+		return cmp.Or[error](ctx.Err(), newProblem(codeQueryTimeout, "earlier reads of table %q of version %d took all of max_query_duration", table.Name, chunk.Version))
+	}
+	defer unlock()
+	if verdict, isCached := tables.verdicts.Get(identity); isCached {
+		return verdict
 	}
 	content, err := e.query.OpenBytes(ctx, chunk, table.Offset, table.Size)
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	if err := table.VerifyChecksum(content); err != nil {
-		return err
+	if err = table.VerifyChecksum(content); err == nil || errors.Is(err, format.ErrInvalidZip) {
+		tables.verdicts.Add(identity, err)
 	}
-	e.server.verifiedTables.Add(identity, struct{}{})
-	return nil
+	return err
 }
 
 // listTables reads the directory of a ZIP chunk from a worker, unless it is cached. It is safe for concurrent use.
