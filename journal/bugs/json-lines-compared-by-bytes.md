@@ -10,8 +10,8 @@
 
 **Rejected.** Reading both objects always: a patch of a 500 MB chunk would cost the leader 1 GB. A stored count: no published chunk has one.
 
-**Limits.** A sample misses rows that lie between two ranges, in under 1.6% of the bytes, and much denser than elsewhere. The comparison of bytes stays, and is the only one for a replaced object that is lost or overwritten, so that its correction needs no flag.
+**Limits.** A sample misses rows that lie between two ranges, in under 1.6% of the bytes, and much denser than elsewhere. The comparison of bytes stays, and is the only one for a replaced object that is lost, overwritten or unavailable, so that its correction needs no flag.
 
-**Cost.** 8 MiB in 128 requests for a correction, beside the downloads, and 4 MiB more before the upload of a put. If the lengths of the rows vary widely, the leader reads both objects. On loopback, in one run on a busy machine, the dry run of a 500 MB rewrite took 0.2 s with the samples, and 1.0 s and 368 requests with both objects. A correction waits while no scheduler reaches the origin, and fails after 30 cycles in which only the replaced object gets no answer.
+**Cost.** 8 MiB in 128 requests for a correction, beside the downloads, and 4 MiB more before the upload of a put. If the lengths of the rows vary widely, the leader reads both objects. On loopback, in one run on a busy machine, the dry run of a 500 MB rewrite took 0.2 s with the samples, and 1.0 s and 368 requests with both objects. A correction waits while no scheduler reaches its new object.
 
 **Tests.** `TestShrinkGuardComparesTheRowsOfJSONLines`, `TestImportComparesTheRowsOfSmallAndLargeJSONLines`, `TestPutComparesTheRowsOfJSONLinesAndOfJSONTables`, `TestEachLeaderComparesJSONRowsBeforeTheDecision`, `TestPeerCountsRowsThatReachTheLeaderSlowly`, `TestBoundsOfASampleEncloseTheRowCount`.

@@ -69,16 +69,22 @@ func (c *Checker) checkTablesAndContents(check schedulercore.ObjectCheck) *pb.Ob
 }
 
 func (c *Checker) checkObjectRepeatedly(check schedulercore.ObjectCheck) *pb.ObjectReport {
-	report := c.confirmDescribedObject(check)
+	ctx := c.process.Context
+	if check.ReadsContents && check.HashTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, check.HashTimeout)
+		defer cancel()
+	}
+	report := c.confirmDescribedObject(ctx, check)
 	if report == nil {
-		report = c.checkObjectWithPeers(check)
+		report = c.checkObjectWithPeers(ctx, check)
 	}
 	for attempt := 1; attempt < wrongObjectAttempts && report.GetState() == catalog.ObjectWrong; attempt++ {
 		// The core spreads the checks of a pending version's refusal over time, without holding a slot.
 		if report.GetContentsWrong() || check.IsBackground {
 			ctxtime.Sleep(c.process.Context, c.process.GetSettings().Cycle)
 		}
-		report = c.checkObjectWithPeers(check)
+		report = c.checkObjectWithPeers(c.process.Context, check)
 	}
 	return report
 }

@@ -33,14 +33,14 @@ type peerPreference struct {
 }
 
 // checkObjectWithPeers also starts an overdue check of a pending version's contents on each other scheduler in turn.
-func (c *Checker) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.ObjectReport {
+func (c *Checker) checkObjectWithPeers(ctx context.Context, check schedulercore.ObjectCheck) *pb.ObjectReport {
 	if !check.ReadsContents || check.IsBackground {
-		return c.checkObject(c.process.Context, check)
+		return c.checkObject(ctx, check)
 	}
 	request := &pb.HashObjectRequest{
 		Object: check.Spec, KeyField: check.KeyField, NeedsRows: check.NeedsRows, Published: check.IsPublished,
 	}
-	report := readWithPeers(c.process.Context, c, check.Spec, check.Spec.GetSize(), func(ctx context.Context) (_ *pb.ObjectReport, hasFailed bool) {
+	report := readWithPeers(ctx, c, check.Spec, computeHedgeDelay(check.Spec.GetSize()), func(ctx context.Context) (_ *pb.ObjectReport, hasFailed bool) {
 		report := c.checkObject(ctx, check)
 		return report, report.GetState() == catalog.ObjectUnchecked
 	}, func(ctx context.Context, peer api.PeerServiceClient) (*pb.ObjectReport, error) {
@@ -51,13 +51,17 @@ func (c *Checker) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.Obje
 	return report
 }
 
-// readWithPeers repeats an overdue read of byteCount bytes of object on each other scheduler in turn. If
+// computeHedgeDelay returns the time after which a read of byteCount bytes is overdue.
+func computeHedgeDelay(byteCount int64) time.Duration {
+	return minCheckHedgeDelay + time.Duration(byteCount/expectedCheckBytesPerSecond)*time.Second
+}
+
+// readWithPeers repeats a read of object on each other scheduler in turn, each after delay. If
 // none succeeds, it returns the result of readLocally, or the zero value if ctx has ended before that.
-func readWithPeers[Result any](ctx context.Context, c *Checker, object *pb.ChunkSpec, byteCount int64,
+func readWithPeers[Result any](ctx context.Context, c *Checker, object *pb.ChunkSpec, delay time.Duration,
 	readLocally func(context.Context) (_ Result, hasFailed bool), askPeer func(context.Context, api.PeerServiceClient) (Result, error),
 ) (result Result) {
 	names, addresses := c.process.MemberNames, c.process.Node.GetAdvertisedAddresses()
-	delay := minCheckHedgeDelay + time.Duration(byteCount/expectedCheckBytesPerSecond)*time.Second
 	firstOffset := 0
 	if preference := c.hashingPeer.Load(); preference != nil && time.Now().Before(preference.expiresAt) {
 		firstOffset = preference.offset

@@ -32,24 +32,24 @@ const (
 var errNotAttested = errors.New("the origin does not attest the object")
 
 // confirmDescribedObject returns a report of a verified object, or nil.
-func (c *Checker) confirmDescribedObject(check schedulercore.ObjectCheck) *pb.ObjectReport {
+func (c *Checker) confirmDescribedObject(ctx context.Context, check schedulercore.ObjectCheck) *pb.ObjectReport {
 	root, err := proof.ParseRoot(check.Spec.GetRoot())
 	if err != nil || !check.ReadsContents || check.IsBackground || check.DetectsFormat {
 		return nil
 	}
-	isAttested := (check.Spec.GetOriginChecksum() != 0 || check.AcceptsOriginSHA256) && c.isObjectAttested(check.Spec, check.NeedsSHA256)
-	if !isAttested && (check.NeedsSHA256 || !c.matchesRoot(check.Spec, root)) {
+	isAttested := (check.Spec.GetOriginChecksum() != 0 || check.AcceptsOriginSHA256) && c.isObjectAttested(ctx, check.Spec, check.NeedsSHA256)
+	if !isAttested && (check.NeedsSHA256 || !c.matchesRoot(ctx, check.Spec, root)) {
 		return nil
 	}
 	return &pb.ObjectReport{Version: check.Version, State: catalog.ObjectVerified, Root: root[:], Format: check.Spec.GetFormat(), Sha256Valid: check.NeedsSHA256}
 }
 
 // isObjectAttested accepts no CRC if needsSHA256 is set, because only the publisher connects that with the SHA-256.
-func (c *Checker) isObjectAttested(object *pb.ChunkSpec, needsSHA256 bool) bool {
+func (c *Checker) isObjectAttested(ctx context.Context, object *pb.ChunkSpec, needsSHA256 bool) bool {
 	if needsSHA256 {
 		object = &pb.ChunkSpec{Url: object.GetUrl(), Size: object.GetSize(), Sha256: object.GetSha256()}
 	}
-	ctx, cancel := context.WithTimeout(c.process.Context, c.process.GetTimeout())
+	ctx, cancel := context.WithTimeout(ctx, c.process.GetTimeout())
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -79,11 +79,11 @@ type sharedHash struct {
 }
 
 // matchesRoot is false for an object that is too small to share.
-func (c *Checker) matchesRoot(object *pb.ChunkSpec, root proof.Root) bool {
+func (c *Checker) matchesRoot(ctx context.Context, object *pb.ChunkSpec, root proof.Root) bool {
 	if object.GetSize() <= 2*hashRangeSize {
 		return false
 	}
-	ctx, cancel := context.WithCancel(c.process.Context)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hash := c.newSharedHash(ctx, &pb.ChunkSpec{Url: object.GetUrl(), Size: object.GetSize()})
 	c.process.Go(func() {

@@ -7,18 +7,29 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
+	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
 // This file compares the rows of JSON Lines chunks and tables, also with those of Parquet. Their bytes have
-// passed the same comparison, which has to suffice for a replaced chunk whose object is lost or overwritten.
+// passed the same comparison, which has to suffice for a replaced chunk whose object is lost, overwritten
+// or unavailable: a correction is the repair of such a chunk.
+
+const (
+	// minReplacedCountTimeout is the least time that the count of a replaced object gets.
+	minReplacedCountTimeout = 5 * time.Second
+	// expectedSampleBytes is what format.CountJSONRows reads of a large table.
+	expectedSampleBytes = 4 << 20
+)
 
 // jsonRowComparison reads the chunks of check.Tables.
 type jsonRowComparison struct {
@@ -30,6 +41,8 @@ type jsonRowComparison struct {
 	addedSizes, removedSizes []map[string]int64
 	// progress is nil, or safe for concurrent use.
 	progress io.Writer
+	// unavailableHosts has each host that has not delivered a removed object, so that its other objects cause no further wait.
+	unavailableHosts *sync.Map
 }
 
 // compareRows reads whole objects only if the bounds from their samples allow a shrinkage.
@@ -37,13 +50,20 @@ func (r jsonRowComparison) compareRows(ctx context.Context) error {
 	if len(r.check.Tables.RemovedChunks) == 0 {
 		return nil
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r.unavailableHosts = new(sync.Map)
 	if r.check.Version != 0 {
 		var mutex sync.Mutex
 		monitor := r.checker.newRateMonitor(r.check.Version, rateIntervalCycles*r.checker.process.GetSettings().Cycle)
 		r.progress = writerFunc(func(data []byte) (int, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			return monitor.Write(data)
+			count, err := monitor.Write(data)
+			if err != nil {
+				cancel(err)
+			}
+			return count, err
 		})
 	}
 	shrinkErr, err := r.compareBounds(ctx, true)
@@ -60,7 +80,8 @@ func (r jsonRowComparison) compareRows(ctx context.Context) error {
 func (r jsonRowComparison) compareBounds(ctx context.Context, allowsSample bool) (shrinkErr, _ error) {
 	addedChunks, removedChunks := r.check.Tables.AddedChunks, r.check.Tables.RemovedChunks
 	addedCounts, removedCounts := make([]map[string]int64, len(addedChunks)), make([]map[string]int64, len(removedChunks))
-	// The added objects come first, so that an outage of the origin is not blamed on a removed one.
+	// The added objects come first, so that an outage of the origin does not waive the comparison.
+	startedAt := time.Now()
 	err := readConcurrently(ctx, len(addedChunks), func(ctx context.Context, index int) (err error) {
 		chunk := addedChunks[index]
 		isOwn := chunk.GetStart() == r.check.Spec.GetStart()
@@ -68,7 +89,9 @@ func (r jsonRowComparison) compareBounds(ctx context.Context, allowsSample bool)
 			addedCounts[index] = r.description.GetJsonRowCounts()
 			return nil
 		}
-		addedCounts[index], _, err = r.countRows(ctx, chunk, allowsSample)
+		// The hash of an added object is left to the workers.
+		object := &pb.ChunkSpec{Url: chunk.GetUrl(), Size: chunk.GetSize(), Format: chunk.GetFormat()}
+		addedCounts[index], _, err = r.countRows(ctx, object, allowsSample, computeHedgeDelay(estimateCountedBytes(chunk, allowsSample)))
 		if err != nil && !isOwn {
 			// The sibling's own check classifies its failure.
 			return fmt.Errorf("count the rows of chunk %d:%d: %s", chunk.GetStart(), chunk.GetEnd(), err.Error())
@@ -78,17 +101,11 @@ func (r jsonRowComparison) compareBounds(ctx context.Context, allowsSample bool)
 	if err != nil {
 		return nil, err
 	}
-	err = readConcurrently(ctx, len(removedChunks), func(ctx context.Context, index int) (err error) {
-		reference := removedChunks[index]
-		if reference.HasWrongObject {
-			return nil
-		}
-		if _, removedCounts[index], err = r.countRows(ctx, reference.Spec, allowsSample); err != nil {
-			if unreadable := newReferenceError(reference, shrinkRemedy, err); !unreadable.isDefinite {
-				return unreadable
-			}
-		}
-		return nil
+	// A busy scheduler or link slows both counts.
+	minTimeout := minReplacedCountTimeout + 2*time.Since(startedAt)
+	err = readConcurrently(ctx, len(removedChunks), func(ctx context.Context, index int) error {
+		removedCounts[index] = r.countRemovedRows(ctx, removedChunks[index], allowsSample, minTimeout)
+		return context.Cause(ctx)
 	})
 	if err != nil {
 		return nil, err
@@ -106,8 +123,36 @@ func (r jsonRowComparison) compareBounds(ctx context.Context, allowsSample bool)
 	return added.CompareRowsWith(removed), nil
 }
 
+// countRemovedRows returns the upper bounds of countRows, or nil if the origin does not deliver the chunk's bytes in time.
+func (r jsonRowComparison) countRemovedRows(ctx context.Context, reference schedulercore.Reference, allowsSample bool, minTimeout time.Duration) map[string]int64 {
+	chunk, host := reference.Spec, nodeprotocol.GetOriginHost(reference.Spec.GetUrl())
+	if _, isUnavailable := r.unavailableHosts.Load(host); isUnavailable || reference.HasWrongObject {
+		return nil
+	}
+	byteCount := estimateCountedBytes(chunk, allowsSample)
+	timeout := minTimeout + time.Duration(byteCount/minCheckBytesPerSecond)*time.Second
+	countContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, counts, err := r.countRows(countContext, chunk, allowsSample, min(timeout/2, computeHedgeDelay(byteCount)))
+	if err != nil && ctx.Err() == nil {
+		if origin.GetKind(err) == origin.KindTransient && !isContentsError(err) {
+			r.unavailableHosts.Store(host, true)
+		}
+		r.checker.process.Logger.Warn("comparing only the bytes of a replaced chunk, because its rows cannot be counted",
+			"start", chunk.GetStart(), "end", chunk.GetEnd(), "error", err)
+	}
+	return counts
+}
+
+func estimateCountedBytes(chunk *pb.ChunkSpec, allowsSample bool) int64 {
+	if allowsSample {
+		return min(chunk.GetSize(), expectedSampleBytes)
+	}
+	return chunk.GetSize()
+}
+
 // countRows returns the bounds of each JSON Lines table of chunk, by file name.
-func (r jsonRowComparison) countRows(ctx context.Context, chunk *pb.ChunkSpec, allowsSample bool) (lower, upper map[string]int64, _ error) {
+func (r jsonRowComparison) countRows(ctx context.Context, chunk *pb.ChunkSpec, allowsSample bool, hedgeDelay time.Duration) (lower, upper map[string]int64, _ error) {
 	if chunk.GetFormat() != format.JSONLines && chunk.GetFormat() != format.Zip {
 		return nil, nil, nil
 	}
@@ -115,11 +160,8 @@ func (r jsonRowComparison) countRows(ctx context.Context, chunk *pb.ChunkSpec, a
 		counts *pb.CountRowsResponse
 		err    error
 	}
-	request, byteCount := &pb.CountRowsRequest{Object: chunk, AllowsSample: allowsSample}, chunk.GetSize()
-	if allowsSample {
-		byteCount = 0
-	}
-	result := readWithPeers(ctx, r.checker, chunk, byteCount, func(ctx context.Context) (_ outcome, hasFailed bool) {
+	request := &pb.CountRowsRequest{Object: chunk, AllowsSample: allowsSample}
+	result := readWithPeers(ctx, r.checker, chunk, hedgeDelay, func(ctx context.Context) (_ outcome, hasFailed bool) {
 		counts, err := r.checker.countRows(ctx, request, r.progress)
 		return outcome{counts, err}, err != nil
 	}, func(ctx context.Context, peer api.PeerServiceClient) (outcome, error) {
@@ -137,13 +179,24 @@ func (c *Checker) CountRows(ctx context.Context, request *pb.CountRowsRequest) (
 	return c.countRows(ctx, request, nil)
 }
 
+// countRows also verifies the SHA-256, if the request has one and allows no sample.
 func (c *Checker) countRows(ctx context.Context, request *pb.CountRowsRequest, progress io.Writer) (*pb.CountRowsResponse, error) {
 	object, err := c.openObject(ctx, request.GetObject())
 	if err != nil {
 		return nil, err
 	}
 	object.Progress = progress
-	counts, err := format.CountJSONRows(io.NewSectionReader(object, 0, object.Size), request.GetObject().GetFormat(), request.GetAllowsSample())
+	reader := newRetryingReader(object)
+	defer reader.cancel(nil)
+	var source io.ReaderAt = reader
+	hashed, verifiesSHA256 := newHashingReader(reader), !request.GetAllowsSample() && request.GetObject().GetSha256() != ""
+	if verifiesSHA256 {
+		source = hashed
+	}
+	counts, err := format.CountJSONRows(io.NewSectionReader(source, 0, object.Size), request.GetObject().GetFormat(), request.GetAllowsSample())
+	if err == nil && verifiesSHA256 {
+		err = hashed.verifySHA256(request.GetObject())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package schedulercore
 
 import (
+	"time"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -41,6 +43,8 @@ type ObjectCheck struct {
 	// ReadsContents also requests the object's hash, root and format. If Spec has an
 	// OriginChecksum, the origin's attestation of its own checksum is enough.
 	ReadsContents bool
+	// HashTimeout, unless zero, ends the read of the contents with catalog.ObjectUnchecked, unless it has shown a wrong object.
+	HashTimeout time.Duration
 	// AcceptsOriginSHA256 lets the origin attest the SHA-256 of a reverted object, which has no OriginChecksum.
 	AcceptsOriginSHA256 bool
 	// DetectsFormat requests the format that the first bytes show.

@@ -95,10 +95,10 @@ func computeBackoff(initial, limit time.Duration, failureCount int) time.Duratio
 func (l *leader) addObjectOperations(step *planner.Step) {
 	t := &l.objects
 	dirty := t.dirty
-	t.dirty = nil
+	t.dirty, t.reviewedAt = nil, step.Now
 	step.ValidatedVersions, t.validated, step.ExplainMissingValidation = t.validated, nil, l.explainMissingValidation
 	for _, task := range dirty {
-		task.isDirty = false
+		task.isDirty, task.undoHashDeadline = false, cmp.Or(task.undoHashDeadline, step.Now+undoHashTimeout)
 		if t.tasks[task.version] != task {
 			continue
 		}

@@ -50,6 +50,8 @@ type objectTable struct {
 	validated []placement.Version
 	// takesNewest selects the end of each queue from which the next check starts.
 	takesNewest [checkNothing]bool
+	// reviewedAt is the time of the last step.
+	reviewedAt time.Duration
 }
 
 type objectTask struct {
@@ -73,6 +75,8 @@ type objectTask struct {
 	retryAt      time.Duration
 	// The deadlines are when an unbroken series of refusals of either kind becomes final, or zero.
 	refusalDeadline, inconclusiveDeadline time.Duration
+	// undoHashDeadline is undoHashTimeout after the task's first review.
+	undoHashDeadline time.Duration
 }
 
 func (t *objectTable) getTask(version placement.Version) *objectTask {
@@ -111,17 +115,26 @@ func (l *leader) observeObject(version placement.Version) {
 	}
 }
 
-// maxHashedUndoBytes is the largest revert or restore that waits for the hashes of its imported objects, for a few
-// seconds. A larger one could keep wrong rows visible for hours, so its objects are hashed after its publication.
-const maxHashedUndoBytes = 1 << 30
+// A revert or restore of up to maxHashedUndoBytes waits up to undoHashTimeout for the hashes of its imported objects, which
+// may have been overwritten since a former version's check. Wrong rows may be visible meanwhile, so the other hashes follow its publication.
+const (
+	maxHashedUndoBytes = 1 << 30
+	undoHashTimeout    = 5 * time.Second
+)
 
-// needsObjectHash does not let a former version's check stand for an object that may have been overwritten since.
-func (l *leader) needsObjectHash(version placement.Version) bool {
-	if version.Object() != catalog.ObjectUnchecked {
-		return false
-	}
+// getUndoHashTimeout returns the rest of undoHashTimeout, or zero if the task has no such hash.
+func (l *leader) getUndoHashTimeout(task *objectTask) time.Duration {
+	version := task.version
 	isSmallUndo := version.Phase() == catalog.Pending && version.HasPublishedBytes() && version.Change().AddedBytes() <= maxHashedUndoBytes
-	return isSmallUndo || l.state.NeedsObjectHash(version) || version.ReplacesOtherBytesAtItsURL()
+	if !isSmallUndo || version.Object() != catalog.ObjectUnchecked || l.needsPendingContents(task) {
+		return 0
+	}
+	return max(task.undoHashDeadline-l.objects.reviewedAt, 0)
+}
+
+// needsObjectHash does not let a former version's check stand for an object that a correction has overwritten.
+func (l *leader) needsObjectHash(version placement.Version) bool {
+	return l.state.NeedsObjectHash(version) || version.Object() == catalog.ObjectUnchecked && version.ReplacesOtherBytesAtItsURL()
 }
 
 func (l *leader) needsPendingContents(task *objectTask) bool {
@@ -169,6 +182,10 @@ func (l *leader) startObjectChecks() {
 				NeedsRows:    task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 				Holders: listRootHolders(task.version),
+			}
+			// This hash is short, so it has the kind checkSize, and does not queue behind those of other changes.
+			if check.HashTimeout = l.getUndoHashTimeout(task); check.HashTimeout > 0 {
+				check.ReadsContents = true
 			}
 			check.Spec.OriginChecksum = l.state.GetComparableChecksum(task.version)
 			check.AcceptsOriginSHA256 = check.IsPublished && !check.IsBackground && l.state.CanAttestObject(task.version)
