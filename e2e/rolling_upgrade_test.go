@@ -262,9 +262,12 @@ func TestSecondUpgradeRefusesTheArchiveOfAnAbandonedOne(t *testing.T) {
 	}
 	upgradeSchedulers()
 	waitUntil(t, "empty disks recover from the archive", func() bool {
-		output, _, _ := c.tryCommand("dataset list")
-		return strings.Contains(output, "archived")
+		output, _, _ := c.tryCommand("status")
+		return strings.Contains(output, "majority of the workers")
 	})
+	// Listings wait for the workers, which are down.
+	c.runCommand("recover")
+	assert.Contains(t, c.runCommand("dataset list"), "archived")
 }
 
 func TestNodesOfEarlierReleasesAreRefusedWithTheUpgradeStep(t *testing.T) {

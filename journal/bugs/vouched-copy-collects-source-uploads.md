@@ -6,7 +6,7 @@
 
 **Cause.** Only a recovery marked uploads as inherited, and a vouch needs none.
 
-**Fix.** From command version 5 on, a move of the archive that leaves no pointer marks them too. A copy never leaves one.
+**Fix.** From command version 5 on, a move of the archive that leaves no pointer marks them too. A copy never leaves one. At first that included a store that had only got another URL, which `TestOriginGCContinuesAfterARefusedObject` showed; a store whose last segment these schedulers have appended is now exempt.
 
 **Cost.** After a move away from a lost archive, `origin gc` needs `--force` for the earlier uploads.
 

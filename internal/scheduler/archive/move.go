@@ -72,6 +72,13 @@ func (a *Archive) IsSameStore(ctx context.Context, other *Archive) (bool, error)
 	return err == nil, other.addURL(err)
 }
 
+// IsWrittenBy reports whether these schedulers have appended the last segment. An adoption does not count,
+// because a copy of the cluster may have been interrupted after it.
+func (a *Archive) IsWrittenBy(ctx context.Context, schedulers map[string]string) bool {
+	head, err := a.ReadHead(ctx)
+	return err == nil && !head.ReplacesContent && len(head.Schedulers) > 0 && head.namesMostOf(schedulers)
+}
+
 // isMovedOrigin reports whether the configuration relocates formerURL to target.
 func (l *Locator) isMovedOrigin(formerURL string, target *Archive) bool {
 	relocated, err := l.OpenURL(formerURL)
