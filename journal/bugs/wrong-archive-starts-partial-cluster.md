@@ -8,10 +8,15 @@
 
 **Fix.** At the first submission, a scheduler writes the cluster's ID to `cluster-id` in its credentials directory. A first version polled for a published chunk, and missed a loss that followed within 250 ms. A cluster with another ID, which has no chunk and no backup, waits for a restore as it does for refused nodes.
 
-Credentials that are copied anew from the output of `init` lack the file. While no former node runs, nothing then tells this from a first start.
+Credentials that are copied anew from the output of `init` lack the file. While no former node runs, nothing then tells this from a first start. Once a former worker returns with a proof of its cluster, `status` warns.
 
-A returning node first caused only a warning, because a node of the mistaken cluster would have stopped the right one in the same way. Cluster IDs are now UUIDs of version 7, which record their time, and the IDs of earlier releases count as older. A gateway, or a worker with a proof, of an older cluster stops the newer one: it refuses changes, and its gateways discard their snapshots. That ends with `recover`, a restore, or five silence timeouts after the last such node.
+**Tried and failed.** Cluster IDs were ordered by their time, and a gateway or a proven worker of an older cluster stopped the newer one until `recover`. An independent tester (a model) of that fix showed two regressions, so it was undone:
+
+- One volunteer of an abandoned trial failed every query of the healthy cluster that followed it, and `recover` then cancelled that cluster's pending changes.
+- `recover` on empty schedulers accepted the older cluster's loss, and so disabled the guard of `cluster-id`.
+
+A returning node proves only that an older cluster existed, not which of the two the operator intends. Counting only gateways, or a majority of old workers, would still let a forgotten trial stop production.
 
 **Cost.** A new cluster on used credentials needs `init`, or the removal of that file.
 
-**Tests.** `TestWrongArchiveStartsNoClusterWhileTheFormerNodesAreStopped`, `TestStatusNamesAClusterThatARefusedWorkerProves`, `TestReturningWorkerStopsAClusterThatAWrongArchiveHasStarted`, `TestOnlyAProvenNodeOfAnOlderClusterStopsOneInUse`, `TestGatewayDiscardsTheChunksOfAClusterThatReplacesAnOlderOne`.
+**Tests.** `TestWrongArchiveStartsNoClusterWhileTheFormerNodesAreStopped`, `TestStatusNamesAClusterThatARefusedWorkerProves`, `TestNodeOfAnEarlierClusterStopsNoClusterInUse`, `TestWaiverKeepsTheGuardAgainstAWrongArchive`. `TestReturningWorkerStopsAClusterThatAWrongArchiveHasStarted` shows what remains.

@@ -234,10 +234,6 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome) error {
 	if version := welcome.GetProtocolVersion(); version < nodeprotocol.MinProtocolVersion {
 		return fmt.Errorf("scheduler has protocol version %d, expected at least %d", version, nodeprotocol.MinProtocolVersion)
 	}
-	if welcome.GetReplacesOlderCluster() && welcome.ClusterId == c.clusterID {
-		c.changeCluster(c.storedClusterID)
-		return fmt.Errorf("cluster %q lacks the chunks of an older cluster, whose nodes have returned", welcome.ClusterId)
-	}
 	if welcome.GetAwaitsRestore() && c.current.VersionCount() == 0 {
 		c.changeCluster(c.storedClusterID)
 		return fmt.Errorf("cluster %q has no chunks, and its schedulers await a restore", welcome.ClusterId)
@@ -265,7 +261,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome) error {
 	return nil
 }
 
-// changeCluster discards the snapshot of a cluster that stood in for another. The start rule then applies again.
+// changeCluster discards the snapshot of an empty cluster. The start rule then applies again.
 func (c *Core) changeCluster(clusterID string) {
 	empty := snapshot.Empty()
 	c.clusterID, c.storedClusterID, c.current, c.head = clusterID, clusterID, empty, empty

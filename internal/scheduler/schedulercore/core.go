@@ -123,8 +123,6 @@ type Core struct {
 	foreignWorkers []foreignNode
 	// provenForeignWorker is the last refused worker that had a proof of its cluster.
 	provenForeignWorker foreignNode
-	// olderNode is the last such worker, or refused gateway, whose cluster is older than this one.
-	olderNode foreignNode
 	// sharedSnapshots are those that gateways get in full, by number.
 	sharedSnapshots []sharedSnapshot
 	retiredReplicas retiredReplicaCache

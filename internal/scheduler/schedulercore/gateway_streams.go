@@ -44,8 +44,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 		return catalog.Errorf(catalog.Unavailable, "gateway %q already has %d streams to this scheduler: give each gateway its own token", name, count)
 	}
 	// A gateway that may be serving this cluster's chunks must get their corrections.
-	welcome.ReplacesOlderCluster = c.findOlderNode(now).clusterID != "" && !c.namesOtherCluster(hello)
-	welcome.AwaitsRestore = welcome.ReplacesOlderCluster || c.isUnpublishedAndAwaitingRestore(now)
+	welcome.AwaitsRestore = c.isUnpublishedAndAwaitingRestore(now)
 	welcome.AbsentWorkers = c.listAbsentWorkers()
 	welcome.LostNumbers = c.state.Catalog().ListLostNumbers()
 	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})

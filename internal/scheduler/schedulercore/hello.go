@@ -49,17 +49,13 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	if canChangeCluster := hello.GetHasNoChunks() && (c.wasRestored() || c.hasPublished() && isUnused); c.namesOtherCluster(hello) && !canChangeCluster {
 		expiresAt := now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()
 		node := foreignNode{name: name, clusterID: truncateMessage(hello.GetClusterId()), expiresAt: expiresAt, epoch: nodeprotocol.GetEpoch(hello.GetApplied())}
-		isProven := c.isAuthentic(hello.GetClusterId(), hello.GetArchiveProof())
-		if isProven {
+		if c.isAuthentic(hello.GetClusterId(), hello.GetArchiveProof()) {
 			node.provenEpoch = nodeprotocol.GetEpoch(hello.GetArchiveProof().GetEpochStart())
 			c.provenForeignWorker = foreignNode{clusterID: hello.GetClusterId(), expiresAt: expiresAt}
 		}
-		if (isProven || isGateway) && isOlderClusterID(node.clusterID, clusterID) {
-			c.olderNode = node
-		}
 		c.recordForeignNode(node, isGateway)
-		if err := c.CheckNotAwaitingRestore(now); err != nil && (!c.hasPublished() || c.findOlderNode(now).clusterID != "") {
-			// These gateways connected first. Their next Welcome makes them discard their snapshot.
+		if err := c.CheckNotAwaitingRestore(now); err != nil && !c.hasPublished() {
+			// These gateways connected first. Their next Welcome makes them discard the empty snapshot.
 			for _, header := range c.gateways.listHeaders() {
 				c.closeStream(header.id, err)
 			}
@@ -142,12 +138,10 @@ func (c *Core) IsInUse() bool {
 }
 
 // findWaitingNode returns the node that shows that this cluster stands in for a lost one, or the zero value. It has no name if the credentials show that.
-// Only that of findOlderNode stops a cluster that is in use: one that was restored, or has published and has a gateway, even a silent one.
+// No node stops a cluster that is in use: one that was restored, or has published and has a gateway, even a silent one.
 func (c *Core) findWaitingNode(now time.Duration) foreignNode {
 	hasGateway := len(c.state.Gateways())+len(c.state.SilentGateways()) > 0
-	switch older := c.findOlderNode(now); {
-	case older.clusterID != "":
-		return older
+	switch {
 	case c.wasRestored() || c.hasPublished() && hasGateway:
 	case now < c.foreignGateway.expiresAt:
 		return c.foreignGateway
@@ -191,9 +185,6 @@ func (c *Core) CheckNotAwaitingRestore(now time.Duration) error {
 	case node.name == "":
 		return catalog.Errorf(catalog.Conflict, "these schedulers have no chunks, and their credentials have served cluster %q: correct --archive and empty their data directories, "+
 			"or restore that cluster's backup; or, if this cluster is meant to be new, create new credentials with 'chunksched init'", node.clusterID)
-	case c.hasPublished() && node == c.findOlderNode(now):
-		return catalog.Errorf(catalog.Conflict, "node %q belongs to the older cluster %q with the same credentials, whose chunks these schedulers lack: correct --archive and empty "+
-			"their data directories, or restore that cluster's backup; or accept its loss with 'chunksched recover'", node.name, node.clusterID)
 	case c.hasPublished():
 		return catalog.Errorf(catalog.Conflict, "these schedulers have no gateway, and gateway %q belongs to cluster %q: restore that cluster's backup, or stop the gateway",
 			node.name, node.clusterID)

@@ -7,9 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -80,46 +77,4 @@ func TestWorkerKeepsItsProofOfARollback(t *testing.T) {
 	h.restartWithProof(proof)
 	h.runFor(time.Minute)
 	assert.Nil(t, h.workers[0].proof, "a heartbeat has replaced the evidence")
-}
-
-// startClusterInUse returns a cluster with a published chunk.
-func startClusterInUse(t *testing.T, clusterID string) *harness {
-	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New()), closed: map[schedulercore.StreamID]error{}}
-	h.core = schedulercore.New(schedulercore.Config{Session: 1, ClusterID: clusterID, NewPlanner: h.newPlanner}, h.machine, h, 0)
-	h.core.BecomeLeader(1, 0)
-	h.runFor(time.Second)
-	h.addWorkers(1)
-	h.submitChunk(1, nil)
-	h.completeChunk()
-	return h
-}
-
-func (h *harness) buildReturningHello() *pb.Hello {
-	hello := newHello(0)
-	hello.ClusterId, hello.ArchiveProof = h.machine.State().ClusterID(), h.commitWithProof()
-	return hello
-}
-
-func TestOnlyAProvenNodeOfAnOlderClusterStopsOneInUse(t *testing.T) {
-	older := startClusterInUse(t, schedulercore.NewClusterID())
-	newer := startClusterInUse(t, schedulercore.NewClusterID())
-	olderHello, newerHello := older.buildReturningHello(), newer.buildReturningHello()
-	require.Error(t, older.core.OpenWorkerStream(99, "mistaken", "mistaken", newerHello, older.now))
-	assert.NoError(t, older.core.CheckNotAwaitingRestore(older.now))
-	require.Error(t, newer.core.OpenWorkerStream(99, "liar", "liar", newForeignHello(false), newer.now))
-	assert.NoError(t, newer.core.CheckNotAwaitingRestore(newer.now))
-
-	require.Error(t, newer.core.OpenWorkerStream(99, "former", "former", olderHello, newer.now))
-	require.ErrorContains(t, newer.core.CheckNotAwaitingRestore(newer.now), "the older cluster")
-	gatewayHello := newHello(1)
-	gatewayHello.ClusterId, gatewayHello.FeatureLevel = newerHello.GetClusterId(), nodeprotocol.FeatureLevel
-	require.NoError(t, newer.core.OpenGatewayStream(gatewayStream, "gateway", gatewayHello, newer.now))
-	assert.True(t, newer.gatewayUpdates[0].GetWelcome().GetReplacesOlderCluster())
-
-	isAccepted, err := newer.core.WaiveWorkerMajority(newer.now)
-	require.NoError(t, err)
-	require.True(t, isAccepted && newer.core.IsLossAccepted())
-	newer.acceptLoss()
-	require.Error(t, newer.core.OpenWorkerStream(99, "former", "former", olderHello, newer.now))
-	assert.NoError(t, newer.core.CheckNotAwaitingRestore(newer.now))
 }

@@ -74,7 +74,7 @@ func (c *Core) WaiveWorkerMajority(now time.Duration) (bool, error) {
 	}
 	recovery := &c.leader.recovery
 	switch {
-	case c.leader.isArchiveRolledBack() || c.findOlderNode(now).clusterID != "":
+	case c.leader.isArchiveRolledBack():
 		recovery.isRollbackAccepted = true
 		c.leader.reportLostCommits()
 	case len(recovery.downloads.versions) > 0:

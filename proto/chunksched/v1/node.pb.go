@@ -398,11 +398,9 @@ type Welcome struct {
 	// Gateways only, within the retention of a recovery: workers whose copies the snapshot may not list.
 	AbsentWorkers []*WorkerContact `protobuf:"bytes,20,rep,name=absent_workers,json=absentWorkers,proto3" json:"absent_workers,omitempty"`
 	// Gateways only: the snapshots whose changes an accepted loss has discarded.
-	LostNumbers []*NumberRange `protobuf:"bytes,21,rep,name=lost_numbers,json=lostNumbers,proto3" json:"lost_numbers,omitempty"`
-	// Gateways only, with awaits_restore: the cluster stands in for an older one, so not even its chunks must be served.
-	ReplacesOlderCluster bool `protobuf:"varint,160,opt,name=replaces_older_cluster,json=replacesOlderCluster,proto3" json:"replaces_older_cluster,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	LostNumbers   []*NumberRange `protobuf:"bytes,21,rep,name=lost_numbers,json=lostNumbers,proto3" json:"lost_numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -482,13 +480,6 @@ func (x *Welcome) GetLostNumbers() []*NumberRange {
 		return x.LostNumbers
 	}
 	return nil
-}
-
-func (x *Welcome) GetReplacesOlderCluster() bool {
-	if x != nil {
-		return x.ReplacesOlderCluster
-	}
-	return false
 }
 
 // NumberRange includes both ends.
@@ -4819,7 +4810,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
-	"page_count\x18\x03 \x01(\rR\tpageCount\"\x93\x03\n" +
+	"page_count\x18\x03 \x01(\rR\tpageCount\"\xdc\x02\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -4829,8 +4820,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\x12C\n" +
 	"\x0eabsent_workers\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerContactR\rabsentWorkers\x12=\n" +
-	"\flost_numbers\x18\x15 \x03(\v2\x1a.chunksched.v1.NumberRangeR\vlostNumbers\x125\n" +
-	"\x16replaces_older_cluster\x18\xa0\x01 \x01(\bR\x14replacesOlderCluster\"7\n" +
+	"\flost_numbers\x18\x15 \x03(\v2\x1a.chunksched.v1.NumberRangeR\vlostNumbers\"7\n" +
 	"\vNumberRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"2\n" +
