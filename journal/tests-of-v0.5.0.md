@@ -44,3 +44,5 @@ At a load average of about 250, `TestHistoryOfPartsKeepsPromises` failed once wi
 
 - A forced fill might delete equal bytes that are held under lost version IDs. That did not repeat: the workers kept the file, and the chunk was served.
 - Chunks of floor 1 kept moving between sites under steady reads (seen once).
+- A recovery counts revoked workers as having left the epoch. Their extended leases could prove a leader that was rewound to before the revocation.
+- A rewind to before an outage of the archive forgets the end of the extended leases, while absent workers keep those leases.

@@ -16,6 +16,8 @@
 
 The first version waited for the newest lease of any worker. The simulator showed that a slow archive then postponed a publication for ever. A record now waits only for the leases that preceded it.
 
+**Regression**, found by an independent tester (a model) of this fix. The state had one lease end for all workers, so a short outage stopped changes for `grace_window` if most workers had left before it. A barrier grants no lease to a worker that is not alive, so the state now keeps that end for each worker when it becomes suspect. Every leader knows it, also from a checkpoint. `TestPublicationWaitsForNoWorkerThatLeftBeforeTheOutage` and `TestPublicationWaitsForWorkersThatReturnedBeforeTheOutage` show both sides.
+
 **Rejected.** Long leases at all times make every loss of half of the committee delay changes for `grace_window`. Resuming a vote if the worker's clock and the leader's have advanced equally needs the clocks of all three schedulers, because a paused leader can lead two rewound followers.
 
 **Cost.** If most of the committee falls silent during an outage and stays away, changes wait afterwards for up to `grace_window`. Each report costs one write to a `tmpfs`.

@@ -182,7 +182,7 @@ func (v Version) toExpiredRecord(workers []Worker) *pb.PlacementRecord {
 func (w Worker) toRecord() *pb.WorkerRecord {
 	return &pb.WorkerRecord{
 		Id: w.id, Incarnation: w.incarnation, Status: w.ToStatus(), LastRemoval: w.lastRemoval,
-		SuspectSince: w.suspectSince, SuspectNanoseconds: int64(w.suspectDuration),
+		SuspectSince: w.suspectSince, SuspectNanoseconds: int64(w.suspectDuration), ExtendedLeaseEndNanoseconds: int64(w.extendedLeaseEnd),
 		QuarantineCount: w.quarantineCount, QuarantineChangedAtNanoseconds: int64(w.quarantineChangedAt),
 		DrainStartedAtNanoseconds: int64(w.drainStartedAt), Usage: w.openUsage.toRecord(),
 		Registration: &pb.Registration{Name: w.name, Operator: w.Operator(), Session: w.session, Spec: w.spec},

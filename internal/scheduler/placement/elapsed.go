@@ -74,6 +74,14 @@ func (s *State) GetCommitAge(number uint64) time.Duration {
 // ExtendedLeaseEnd is the value of Elapsed from which no worker has any of the extended witness leases so far.
 func (s *State) ExtendedLeaseEnd() time.Duration { return s.extendedLeaseEnd }
 
+// MayHaveExtendedLease relies on barriers granting none to a worker that is not alive. name need not be registered.
+func (s *State) MayHaveExtendedLease(name string) bool {
+	if worker := s.workersByName[name]; !worker.IsZero() && worker.liveness != Alive {
+		return s.elapsed < worker.extendedLeaseEnd
+	}
+	return s.elapsed < s.extendedLeaseEnd
+}
+
 func (s *State) recordExtendedLease(length time.Duration) {
 	if length > 0 {
 		s.extendedLeaseEnd = max(s.extendedLeaseEnd, s.elapsed+length)

@@ -185,7 +185,8 @@ func (s *State) loadWorker(record *pb.WorkerRecord) error {
 		draining: status.GetDraining(), drainIsVoluntary: status.GetDrainIsVoluntary(), probeError: status.GetProbeError(), route: status.GetRoute(),
 		quarantineReason: status.GetQuarantineReason(), suspectSince: record.GetSuspectSince(), suspectDuration: time.Duration(record.GetSuspectNanoseconds()),
 		quarantineCount: record.GetQuarantineCount(), quarantineChangedAt: time.Duration(record.GetQuarantineChangedAtNanoseconds()),
-		drainStartedAt: time.Duration(record.GetDrainStartedAtNanoseconds()), openUsage: s.decodeOpenUsage(record.GetUsage()),
+		extendedLeaseEnd: time.Duration(record.GetExtendedLeaseEndNanoseconds()),
+		drainStartedAt:   time.Duration(record.GetDrainStartedAtNanoseconds()), openUsage: s.decodeOpenUsage(record.GetUsage()),
 	}}
 	if worker.liveness == Suspect {
 		s.suspects[worker] = true

@@ -56,6 +56,9 @@ type workerRow struct {
 	suspectDuration time.Duration
 	suspectSince    uint64
 
+	// extendedLeaseEnd is State.extendedLeaseEnd when the worker was last alive. It is zero while the worker is alive.
+	extendedLeaseEnd time.Duration
+
 	// versions holds each version that has a record on this worker. Its order can
 	// differ between schedulers, so Apply must not depend on it.
 	versions   sortedlist.List[idtable.Reference]
@@ -193,6 +196,11 @@ func (s *State) setLiveness(worker Worker, liveness pb.Liveness) bool {
 		return false
 	}
 	s.touchStatus(worker)
+	if liveness == Alive {
+		worker.extendedLeaseEnd = 0
+	} else if worker.liveness == Alive {
+		worker.extendedLeaseEnd = s.extendedLeaseEnd
+	}
 	worker.liveness, worker.suspectSince, worker.suspectDuration = liveness, 0, 0
 	delete(s.suspects, worker)
 	if liveness == Suspect {

@@ -42,7 +42,7 @@ func (l *leader) getExtendedQuorumSequence(members []string, now time.Duration) 
 		vote, hasReported := l.fence.votes[name]
 		// An earlier report may precede a heartbeat in transit.
 		isCurrent := vote.witness == nil || l.decodeChallenge(vote.witness.GetChallenge(), now) > l.fence.extendedAt
-		return hasReported && isCurrent && !hasExtendedLease(vote.witness) || l.fence.lostWorkers[name]
+		return hasReported && isCurrent && !hasExtendedLease(vote.witness) || !l.state.MayHaveExtendedLease(name) || l.fence.lostWorkers[name]
 	})
 	return max(sequences[len(sequences)/2], expiredSequence)
 }

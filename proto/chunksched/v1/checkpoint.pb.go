@@ -440,8 +440,10 @@ type WorkerRecord struct {
 	QuarantineChangedAtNanoseconds int64                  `protobuf:"varint,9,opt,name=quarantine_changed_at_nanoseconds,json=quarantineChangedAtNanoseconds,proto3" json:"quarantine_changed_at_nanoseconds,omitempty"`
 	DrainStartedAtNanoseconds      int64                  `protobuf:"varint,20,opt,name=drain_started_at_nanoseconds,json=drainStartedAtNanoseconds,proto3" json:"drain_started_at_nanoseconds,omitempty"`
 	Usage                          *OpenUsage             `protobuf:"bytes,200,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields                  protoimpl.UnknownFields
-	sizeCache                      protoimpl.SizeCache
+	// The value of that field of CheckpointHeader when the worker was last alive. Zero for one that is alive.
+	ExtendedLeaseEndNanoseconds int64 `protobuf:"varint,530,opt,name=extended_lease_end_nanoseconds,json=extendedLeaseEndNanoseconds,proto3" json:"extended_lease_end_nanoseconds,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *WorkerRecord) Reset() {
@@ -549,6 +551,13 @@ func (x *WorkerRecord) GetUsage() *OpenUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *WorkerRecord) GetExtendedLeaseEndNanoseconds() int64 {
+	if x != nil {
+		return x.ExtendedLeaseEndNanoseconds
+	}
+	return 0
 }
 
 // PlacementRecord may be omitted for a version whose other fields are all empty.
@@ -816,7 +825,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
-	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\x97\x04\n" +
+	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\xdd\x04\n" +
 	"\fWorkerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12?\n" +
 	"\fregistration\x18\x02 \x01(\v2\x1b.chunksched.v1.RegistrationR\fregistration\x12 \n" +
@@ -828,7 +837,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x10quarantine_count\x18\b \x01(\rR\x0fquarantineCount\x12I\n" +
 	"!quarantine_changed_at_nanoseconds\x18\t \x01(\x03R\x1equarantineChangedAtNanoseconds\x12?\n" +
 	"\x1cdrain_started_at_nanoseconds\x18\x14 \x01(\x03R\x19drainStartedAtNanoseconds\x12/\n" +
-	"\x05usage\x18\xc8\x01 \x01(\v2\x18.chunksched.v1.OpenUsageR\x05usage\"\xfd\x01\n" +
+	"\x05usage\x18\xc8\x01 \x01(\v2\x18.chunksched.v1.OpenUsageR\x05usage\x12D\n" +
+	"\x1eextended_lease_end_nanoseconds\x18\x92\x04 \x01(\x03R\x1bextendedLeaseEndNanoseconds\"\xfd\x01\n" +
 	"\x0fPlacementRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\aexpired\x18\x02 \x01(\v2\x1d.chunksched.v1.CatalogVersionR\aexpired\x12%\n" +
