@@ -112,6 +112,7 @@ func (l *leader) trackGatewayProcess(report *pb.GatewayReport, now time.Duration
 func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duration) {
 	if report.GetApplied() != 0 {
 		l.observeRollback(l.core.findRollback(report.GetApplied(), report.GetArchivedSequence()))
+		l.recovery.downloads.hasServingGateway = true
 	}
 	tracker := l.trackGatewayProcess(report, now)
 	age := tracker.sequence - report.GetSequence()

@@ -139,7 +139,7 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 		return "the workers' inventories"
 	case waited < l.getHolderTimeout() && (len(step.Operations) > 0 || !l.isFleetConnected()):
 		if count := l.countChunksWithoutHolder(); count > 0 {
-			if len(step.Operations) == 0 && !l.state.Catalog().IsRecoveringFromLoss() {
+			if len(step.Operations) == 0 && l.mustPreserveLeases() {
 				// The leases would not outlast one wait after the other.
 				l.findAwaitedDownloads(step)
 			}

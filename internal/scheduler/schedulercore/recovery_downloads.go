@@ -15,6 +15,9 @@ import (
 
 type recoveryDownloads struct {
 	isStarted, isWaived bool
+	// hasServingGateway means that a gateway has reported a snapshot in this term.
+	hasServingGateway bool
+	startedAt         time.Duration
 	// versions lack their floor. unplanned holds those that the planner has not been given.
 	versions, unplanned []placement.Version
 	// remainingBytes is their sum at the last step. It last fell at progressAt.
@@ -30,6 +33,8 @@ func (d *recoveryDownloads) takeUnplanned() (versions []placement.Version) {
 }
 
 func isAssignedReplica(replica placement.Replica) bool { return replica.State() == placement.Assigned }
+
+func isRoutedReplica(replica placement.Replica) bool { return replica.State() == placement.Listed }
 
 // listUnplacedVersions omits what gateways have shown up to the recovery, because waiting would not make that readable any sooner.
 func (l *leader) listUnplacedVersions() (versions []placement.Version) {
@@ -50,18 +55,34 @@ func (l *leader) listUnplacedVersions() (versions []placement.Version) {
 }
 
 func hasRoutedFloor(version placement.Version) bool {
-	return version.CountOperators(func(replica placement.Replica) bool { return replica.State() == placement.Listed }) >= version.Floor()
+	return version.CountOperators(isRoutedReplica) >= version.Floor()
+}
+
+// mustPreserveLeases reports whether the waits of the recovery, which renews no lease, share one quarter of grace_window.
+// After an accepted loss there may be no gateway that serves.
+func (l *leader) mustPreserveLeases() bool {
+	return !l.state.Catalog().IsRecoveringFromLoss() || l.recovery.downloads.hasServingGateway
+}
+
+// getDownloadTimeout applies unless mustPreserveLeases.
+func (l *leader) getDownloadTimeout() time.Duration {
+	return max(l.settings.GraceWindow/4, l.settings.WitnessLease())
 }
 
 // findAwaitedDownloads follows the last inventory. It returns what the first snapshot waits for, or "".
 func (l *leader) findAwaitedDownloads(step *planner.Step) string {
 	d, now := &l.recovery.downloads, step.Now
 	if !d.isStarted {
-		d.isStarted, d.versions, d.progressAt, d.assignedAt = true, l.listUnplacedVersions(), now, now
+		d.isStarted, d.versions, d.startedAt, d.progressAt, d.assignedAt = true, l.listUnplacedVersions(), now, now, now
 		d.unplanned = slices.Clone(d.versions)
 	}
+	deadline := l.recovery.majorityAt + l.settings.GraceWindow/4
+	if !l.mustPreserveLeases() {
+		deadline = d.startedAt + l.getDownloadTimeout()
+	}
 	d.versions = slices.DeleteFunc(d.versions, func(version placement.Version) bool {
-		return version.Phase() != catalog.Visible || version.GetWhole().Object() == catalog.ObjectWrong && !version.HasReplica(isReadableReplica) || hasRoutedFloor(version)
+		return version.Phase() != catalog.Visible || version.GetWhole().Object() == catalog.ObjectWrong && !version.HasReplica(isReadableReplica) ||
+			hasRoutedFloor(version) || now >= deadline && version.HasReplica(isRoutedReplica)
 	})
 	var remainingBytes int64
 	for _, version := range d.versions {
@@ -73,10 +94,9 @@ func (l *leader) findAwaitedDownloads(step *planner.Step) string {
 		d.progressAt = now
 	}
 	d.remainingBytes = remainingBytes
-	// A recovery renews no lease. After an accepted loss, those are for a history that is discarded anyway.
-	deadline := l.recovery.majorityAt + l.settings.GraceWindow/4
-	if l.state.Catalog().IsRecoveringFromLoss() {
-		deadline = d.progressAt + max(l.settings.GraceWindow/4, l.settings.WitnessLease())
+	if !l.mustPreserveLeases() {
+		// Only chunks without a copy remain after the first deadline.
+		deadline = d.progressAt + l.getDownloadTimeout()
 	}
 	// Space becomes free only a retention after the first snapshot, so a download that no worker can take is not awaited.
 	if d.isWaived || now >= min(deadline, d.assignedAt+l.settings.SilenceTimeout()+2*l.settings.Cycle) {
