@@ -6,6 +6,8 @@
 
 **Cause.** The count of rows needed 128 consecutive successes, 16 at once. No request was retried.
 
-**Fix.** The count retries each transient error, until no byte of the object has arrived for 2 s. Each error lowers its concurrency by one, down to one request.
+**Fix.** The count retries each transient error for up to 30 s, or until the host has answered nothing for 2 s. All counts of a scheduler share a limit of 64 requests to a host. Each error lowers it by one, and eight successes raise it again.
 
-**Tests.** `TestRowsAreComparedThroughAnOriginThatRefusesSomeRequests`, `TestCorrectionWaitsForARowCheckThatFailsRepeatedly`.
+**Failed attempt.** With a limit for each object, a repartition of 32 chunks overloaded an origin that allows 8 requests: 78% were refused, the replaced objects seemed unavailable, and a tenth of the rows passed the guard.
+
+**Tests.** `TestRowsAreComparedThroughAnOriginThatRefusesSomeRequests`, `TestCountsOfManyObjectsShareTheLimitOfTheirHost`, `TestCorrectionWaitsForARowCheckThatFailsRepeatedly`.

@@ -5,6 +5,7 @@ package objectcheck
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,6 +35,8 @@ type Checker struct {
 	schemas           *schemaCache
 	largeSchemaChecks *semaphore.Weighted
 	backgroundReads   *rate.Limiter
+	// hostLimiters has a *hostLimiter for each host of the configured origins.
+	hostLimiters sync.Map
 	// isProbingOrigin allows one run of ObserveOriginFailure at a time.
 	isProbingOrigin atomic.Bool
 	hashingPeer     atomic.Pointer[peerPreference]

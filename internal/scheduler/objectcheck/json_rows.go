@@ -186,7 +186,7 @@ func (c *Checker) countRows(ctx context.Context, request *pb.CountRowsRequest, p
 		return nil, err
 	}
 	object.Progress = progress
-	reader := newRetryingReader(object)
+	reader := newRetryingReader(object, c.getHostLimiter(object.URL))
 	defer reader.cancel(nil)
 	var source io.ReaderAt = reader
 	hashed, verifiesSHA256 := newHashingReader(reader), !request.GetAllowsSample() && request.GetObject().GetSha256() != ""

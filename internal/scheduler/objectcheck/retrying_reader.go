@@ -9,60 +9,98 @@ import (
 	"io"
 	"math/rand/v2"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file has the readers for a count of rows, which needs many requests to succeed.
 
 const (
-	maxConcurrentRangeReads = 16
-	// retryTimeout ends the retries of an object of which no byte has arrived for that long.
-	retryTimeout                 = 2 * time.Second
-	minRetryDelay, maxRetryDelay = 10 * time.Millisecond, 320 * time.Millisecond
+	// maxHostRequests limits the concurrent requests of all counts to one host.
+	maxHostRequests = 64
+	// successesPerSlot raise a lowered limit by one.
+	successesPerSlot = 8
+	// A read is retried for retryTimeout, unless its host has answered no read for hostFailureTimeout.
+	retryTimeout, hostFailureTimeout = 30 * time.Second, 2 * time.Second
+	minRetryDelay, maxRetryDelay     = 10 * time.Millisecond, 320 * time.Millisecond
 )
 
-// retryingReader is an io.ReaderAt that retries transient errors. Each of those lowers
-// its concurrency by one, down to one request, because the origin may limit it.
+// hostLimiter lowers its limit by one for each transient error, down to one request, because the origin may limit the concurrency.
+type hostLimiter struct {
+	slots *semaphore.Weighted
+
+	mutex                       sync.Mutex
+	withheldSlots, successCount int64
+	succeededAt, releasedAt     time.Time
+}
+
+// getHostLimiter restores the limit of a host that has been idle.
+func (c *Checker) getHostLimiter(objectURL string) *hostLimiter {
+	stored, _ := c.hostLimiters.LoadOrStore(nodeprotocol.GetOriginHost(objectURL), &hostLimiter{slots: semaphore.NewWeighted(maxHostRequests)})
+	l := stored.(*hostLimiter)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.releasedAt) > hostFailureTimeout {
+		l.slots.Release(l.withheldSlots)
+		l.withheldSlots = 0
+	}
+	return l
+}
+
+// releaseSlot returns the time of the host's last request without a transient error.
+func (l *hostLimiter) releaseSlot(hasTransientError bool) (succeededAt time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.releasedAt = time.Now()
+	previous := l.withheldSlots
+	if hasTransientError {
+		l.withheldSlots = min(previous+1, maxHostRequests-1)
+	} else if l.successCount, l.succeededAt = l.successCount+1, l.releasedAt; l.successCount%successesPerSlot == 0 {
+		l.withheldSlots = max(previous-1, 0)
+	}
+	l.slots.Release(1 + previous - l.withheldSlots)
+	return l.succeededAt
+}
+
+// retryingReader is an io.ReaderAt that retries transient errors.
 type retryingReader struct {
-	object origin.ObjectReader
+	object  origin.ObjectReader
+	limiter *hostLimiter
 	// cancel ends all reads after the first final error.
-	cancel       context.CancelCauseFunc
-	slots        *semaphore.Weighted
-	failureCount atomic.Int64
-	progressAt   atomic.Pointer[time.Time]
+	cancel context.CancelCauseFunc
 }
 
 // newRetryingReader returns a reader whose cancel the caller must call.
-func newRetryingReader(object origin.ObjectReader) *retryingReader {
-	r := &retryingReader{object: object, slots: semaphore.NewWeighted(maxConcurrentRangeReads)}
+func newRetryingReader(object origin.ObjectReader, limiter *hostLimiter) *retryingReader {
+	r := &retryingReader{object: object, limiter: limiter}
 	r.object.Context, r.cancel = context.WithCancelCause(object.Context)
-	r.progressAt.Store(new(time.Now()))
 	return r
 }
 
 func (r *retryingReader) ReadAt(buffer []byte, offset int64) (total int, _ error) {
 	ctx := r.object.Context
-	for delay := minRetryDelay; r.slots.Acquire(ctx, 1) == nil; delay = min(2*delay, maxRetryDelay) {
+	var firstFailedAt time.Time
+	for delay := minRetryDelay; r.limiter.slots.Acquire(ctx, 1) == nil; delay = min(2*delay, maxRetryDelay) {
 		count, err := r.object.ReadAt(buffer[total:], offset+int64(total))
-		if total += count; count > 0 {
-			r.progressAt.Store(new(time.Now()))
-		}
-		if err == nil || offset+int64(total) >= r.object.Size {
-			r.slots.Release(1)
+		total += count
+		isComplete := err == nil || offset+int64(total) >= r.object.Size
+		isTransient := !isComplete && origin.GetKind(err) == origin.KindTransient
+		succeededAt := r.limiter.releaseSlot(isTransient)
+		if isComplete {
 			return total, err
 		}
-		if origin.GetKind(err) != origin.KindTransient || delay > minRetryDelay && time.Since(*r.progressAt.Load()) > retryTimeout {
-			r.cancel(err)
+		if firstFailedAt.IsZero() {
+			firstFailedAt = time.Now()
 		}
-		if r.failureCount.Add(1) >= maxConcurrentRangeReads {
-			r.slots.Release(1)
+		if elapsed := time.Since(firstFailedAt); !isTransient || elapsed > retryTimeout || min(elapsed, time.Since(succeededAt)) > hostFailureTimeout {
+			r.cancel(err)
 		}
 		ctxtime.Sleep(ctx, delay/2+rand.N(delay/2))
 	}
