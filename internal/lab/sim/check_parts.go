@@ -38,8 +38,8 @@ func (c *checker) checkFloors(chunk *snapshot.Chunk) {
 	}
 }
 
-// checkJoin requires the floor, or every remaining operator if those are fewer, unless a recovery repeats the join.
-// A recovery promises no floor: the inventories must
+// checkJoin requires the floor, both in copies and in operators, or every remaining worker and operator if those are fewer.
+// A recovery that repeats the join promises no floor: the inventories must
 // have whole copies at more operators than the rarest part, and live workers must have them at no fewer.
 func (c *checker) checkJoin(previous *snapshot.Snapshot, joined *snapshot.Chunk) {
 	floor := c.newestState.Dataset(joined.Dataset()).Replicas()
@@ -53,20 +53,25 @@ func (c *checker) checkJoin(previous *snapshot.Snapshot, joined *snapshot.Chunk)
 			c.addViolation("P3", "a recovery joined version %d with whole copies at %d operators, expected at least %d", joined.Version, count, inventoryFloor)
 		}
 	} else {
-		floor = min(floor, c.countRemainingOperators())
+		workerCount, operatorCount := c.countRemainingWorkers()
+		if count, expected := len(c.listLiveHolders(joined)), min(floor, workerCount); count < expected {
+			c.addViolation("P3", "version %d was joined in snapshot %d with %d whole copies, expected %d", joined.Version, c.newest.Number(), count, expected)
+		}
+		floor = min(floor, operatorCount)
 	}
 	c.checkFloor(joined, floor)
 }
 
-// countRemainingOperators counts those with a worker that is not dead, and is at least 1.
-func (c *checker) countRemainingOperators() int {
+// countRemainingWorkers counts the workers that are not dead, and their operators. Both results are at least 1.
+func (c *checker) countRemainingWorkers() (workerCount, operatorCount int) {
 	operators := map[string]bool{}
 	for worker := range c.newestState.Workers() {
 		if worker.Liveness() != placement.Dead {
 			operators[worker.Operator()] = true
+			workerCount++
 		}
 	}
-	return max(len(operators), 1)
+	return max(workerCount, 1), max(len(operators), 1)
 }
 
 // countRecordedOperators includes silent workers. It reads the state, because a snapshot lists no replica during a recovery.

@@ -206,12 +206,20 @@ func (c *checker) canCountCopy(host *workerHost, version uint64) bool {
 	return isLost && !lost.isKnown
 }
 
-// countHolderOperators counts a worker that has crashed until a commit shows that the scheduler has noticed.
+// listLiveHolders includes a worker that has crashed until a commit shows that the scheduler has noticed.
+func (c *checker) listLiveHolders(chunk *snapshot.Chunk) (holders []*workerHost) {
+	for _, id := range chunk.Replicas {
+		if host := c.workersByID[id]; c.canCountCopy(host, chunk.Version) && c.newest.Worker(id).Liveness == placement.Alive {
+			holders = append(holders, host)
+		}
+	}
+	return holders
+}
+
 func (c *checker) countHolderOperators(chunk *snapshot.Chunk) int {
 	var operators []string
-	for _, id := range chunk.Replicas {
-		host := c.workersByID[id]
-		if c.canCountCopy(host, chunk.Version) && c.newest.Worker(id).Liveness == placement.Alive && !slices.Contains(operators, host.Operator) {
+	for _, host := range c.listLiveHolders(chunk) {
+		if !slices.Contains(operators, host.Operator) {
 			operators = append(operators, host.Operator)
 		}
 	}

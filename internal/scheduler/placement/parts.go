@@ -121,7 +121,8 @@ func (s *State) discardParts(change Change, matches func(Version) bool) {
 }
 
 // CanJoinBelowFloor reports whether fewer operators than the floor have a worker that is not dead, and each
-// has a confirmed whole copy on an eligible one. No part can then have more operators either. After
+// has a confirmed whole copy on an eligible one. Those copies must also number the floor, or be on every
+// worker that is not dead. No part can then be repaired to more operators or copies. After
 // a recovery, the parts' holders may only be absent, so that needs the end of its retention.
 func (s *State) CanJoinBelowFloor(version Version, expiredNumber uint64) bool {
 	if s.CommandVersion() < 5 || s.IsFormerHistoryRetained(expiredNumber) {
@@ -136,12 +137,17 @@ func (s *State) CanJoinBelowFloor(version Version, expiredNumber uint64) bool {
 	if len(operators) == 0 || len(operators) >= version.Floor() {
 		return false
 	}
+	workerCount := 0
 	for worker := range s.Workers() {
-		if worker.liveness != Dead && !slices.Contains(operators, worker.Operator()) {
+		if worker.liveness == Dead {
+			continue
+		}
+		if !slices.Contains(operators, worker.Operator()) {
 			return false
 		}
+		workerCount++
 	}
-	return true
+	return version.CountEligible(Confirmed) >= min(version.Floor(), workerCount)
 }
 
 func (s *State) joinParts(version Version) bool {
