@@ -3,6 +3,8 @@ package snapshot
 import (
 	"iter"
 	"math"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 // Lookup returns the visible chunk of the dataset that contains key, or nil.
@@ -30,9 +32,9 @@ func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
 	}
 }
 
-// HasHistory reports whether number is in [HistoryStart, Number].
+// HasHistory reports whether number is in [HistoryStart, Number] and in the same epoch, because a recovery loses commits.
 func (s *Snapshot) HasHistory(number uint64) bool {
-	return s.historyStart <= number && number <= s.number
+	return s.historyStart <= number && number <= s.number && nodeprotocol.GetEpoch(number) == nodeprotocol.GetEpoch(s.number)
 }
 
 // ChunksAsOf returns the chunks that Chunks returned in the earlier snapshot

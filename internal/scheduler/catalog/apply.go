@@ -207,7 +207,7 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 	case *pb.CatalogEffect_EndRecovery:
 		c.recoveredSequence = 0
 	case *pb.CatalogEffect_RaiseCommandVersion:
-		return c.applyRaise(effect.RaiseCommandVersion)
+		return c.raiseCommandVersion(effect.RaiseCommandVersion)
 	case *pb.CatalogEffect_RecordCommitAges:
 		c.commitAges = effect.RecordCommitAges
 	default:

@@ -39,9 +39,8 @@ type Catalog struct {
 	// heldRetention is a former, longer retention that is still in force. It was lowered by commit heldSince.
 	heldRetention time.Duration
 	heldSince     uint64
-	// These are described in retention.go.
-	historyStart uint64
-	commitAges   *pb.CommitAges
+	// commitAges is described in retention.go.
+	commitAges *pb.CommitAges
 	// revoked is sorted, and replaced rather than modified.
 	revoked                              []string
 	drained                              boundedSet[string]

@@ -26,15 +26,6 @@ func CheckCommandVersion(version uint32) error {
 	return nil
 }
 
-func (c *Catalog) applyRaise(version uint32) error {
-	hasHistoryStart := c.commandVersion >= 5
-	err := c.raiseCommandVersion(version)
-	if !hasHistoryStart {
-		c.raiseHistoryStart(c.lastNumber)
-	}
-	return err
-}
-
 func (c *Catalog) raiseCommandVersion(version uint32) error {
 	if err := CheckCommandVersion(version); err != nil {
 		return err

@@ -39,7 +39,6 @@ func (c *Catalog) IsOfOtherBranch(backup *Catalog) bool {
 
 // ExtendLostHistory adds the numbers before this epoch to the last loss. IsEpochFromBackup stays false.
 func (c *Catalog) ExtendLostHistory() {
-	c.EndHistory()
 	last := len(c.lostHistories) - 1
 	c.lostHistories = append(slices.Clip(c.lostHistories[:last]), &pb.LostHistory{LastKnownNumber: c.lostHistories[last].GetLastKnownNumber(), NextNumber: c.epochStart - 1})
 }
@@ -71,16 +70,11 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 		return Errorf(Conflict, "epoch %d does not follow epoch %d", epoch, c.Epoch())
 	}
 	hasLostHistory := effect.GetLastKnownNumber() != 0
-	// Only another history can have the snapshots of a skipped epoch.
-	skipsEpoch := nodeprotocol.GetEpoch(c.commit.Number) > c.Epoch()+1
 	first := c.takeNumber()
 	c.epochStart, c.lastVersion, c.lastChange, c.lastDataset = first, first, first, first
 	if c.recoveredSequence = cmp.Or(c.recoveredSequence, c.sequence); hasLostHistory {
 		c.recoveredSequence = math.MaxUint64
 		c.lostHistories = append(slices.Clip(c.lostHistories), &pb.LostHistory{LastKnownNumber: effect.GetLastKnownNumber(), NextNumber: first})
-	}
-	if hasLostHistory || skipsEpoch || effect.GetEndsHistory() {
-		c.raiseHistoryStart(first)
 	}
 	if c.heldSince != 0 {
 		c.heldSince = first
@@ -88,8 +82,6 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 	for _, change := range c.pendingChanges.Values() {
 		switch {
 		case change.IsDecisionInForce():
-			// Gateways may have had it from an unknown number on.
-			c.raiseHistoryStart(first)
 			c.publishChange(change)
 		case hasLostHistory:
 			// It may have been cancelled after the backup, so neither it nor its job's retry may publish it.

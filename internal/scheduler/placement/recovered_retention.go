@@ -1,42 +1,17 @@
 package placement
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// From command version 5 on, the history and the retention of replaced versions continue across a
+// From command version 5 on, the retention of replaced versions continues across a
 // recovery. A lease ends a grace window after its snapshot was replaced, whatever the schedulers do.
 
 // ageRecordsPerRetention bounds the part of a retention that each further recovery repeats.
 const ageRecordsPerRetention = 16
-
-// newEpochEffect ends the history if only this log has a publication or a withdrawal. Its
-// entry may be uncommitted, so gateways may have had the change from another number on.
-func (s *State) newEpochEffect(lastKnownNumber uint64) *pb.CatalogEffect {
-	effect := catalog.NewEpochEffect(lastKnownNumber)
-	effect.GetBeginEpoch().EndsHistory = s.CommandVersion() >= 5 && slices.ContainsFunc(s.unarchived, func(record *pb.CatalogRecord) bool {
-		return record.GetSequence() > s.verifiedSequence && (record.GetEffect().GetPublishChange() != 0 || record.GetEffect().GetWithdrawDecision() != 0)
-	})
-	return effect
-}
-
-// SetVerifiedSequence tells BeginRecovery that the archive has the records up to sequence.
-func (s *State) SetVerifiedSequence(sequence uint64) { s.verifiedSequence = sequence }
-
-// resumeHistory ends a recovery. Gateways get no earlier number of this epoch.
-func (s *State) resumeHistory() {
-	s.historyStart = s.transaction.number
-	if s.CommandVersion() >= 5 {
-		s.recoveryEnd = s.transaction.number
-		if start := s.catalog.HistoryStart(); start < s.catalog.EpochStart() {
-			s.historyStart = start
-		}
-	}
-}
 
 // recordCommitAges follows a barrier that has added interval. It records nothing
 // without a recent recovery, so a single one still starts the retention again.

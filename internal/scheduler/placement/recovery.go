@@ -30,7 +30,7 @@ func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
 	}
 	s.beginTransaction()
 	s.transaction.number = firstNumber
-	if err := s.applyEffect(s.newEpochEffect(lastKnownNumber)).Err; err != nil {
+	if err := s.applyEffect(catalog.NewEpochEffect(lastKnownNumber)).Err; err != nil {
 		return err
 	}
 	former := *s
@@ -98,8 +98,11 @@ func DecodeInventory(operation *pb.Operation) []uint64 {
 
 func (s *State) endRestore() {
 	s.repeatLostJoins()
-	s.restoring = false
-	s.resumeHistory()
+	// Gateways get no earlier number of this epoch.
+	s.restoring, s.historyStart = false, s.transaction.number
+	if s.CommandVersion() >= 5 {
+		s.recoveryEnd = s.transaction.number
+	}
 	s.transaction.result.ReplacesRouting = true
 	s.applyEffect(catalog.NewEndRecoveryEffect())
 }
@@ -116,5 +119,5 @@ func (s *State) AnnouncedSequence() uint64 {
 // IsFormerHistoryRetained reports whether gateways may still route by a snapshot from before
 // a recovery. Its retention starts only when the recovery ends.
 func (s *State) IsFormerHistoryRetained(expiredNumber uint64) bool {
-	return s.restoring || nodeprotocol.GetEpoch(s.number) > 0 && max(s.historyStart, s.recoveryEnd) > expiredNumber
+	return s.restoring || nodeprotocol.GetEpoch(s.number) > 0 && s.historyStart > expiredNumber
 }

@@ -33,8 +33,8 @@ type State struct {
 	term      uint64
 	watermark uint64
 	restoring bool
-	// These are described in recovered_retention.go. verifiedSequence is not in a checkpoint.
-	recoveryEnd, verifiedSequence uint64
+	// recoveryEnd is that of pb.CheckpointHeader.
+	recoveryEnd uint64
 	// contradictsLeader is not in a checkpoint; see digest.go.
 	contradictsLeader bool
 

@@ -91,7 +91,6 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 		m.process.Logger.Warn("recovering from the archive alone", "reason", unusableReason)
 		state = placement.NewFromCatalog(archived)
 	}
-	state.SetVerifiedSequence(head.LastSequence)
 	view := m.driver.Lock()
 	lostEpoch, isLossAccepted, rolledBackNumber := view.Core.GetLostEpoch(), view.Core.IsLossAccepted(), view.Core.GetRolledBackNumber()
 	view.Unlock()
@@ -116,8 +115,6 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 		return err
 	}
 	if mayBeCopy {
-		// The original may have issued later snapshots.
-		state.Catalog().EndHistory()
 		state.Catalog().InheritUploads()
 	}
 	return m.sealArchive(ctx, recovery, found, head, state, payload)

@@ -1738,10 +1738,8 @@ type BeginEpoch struct {
 	// Zero if the catalog has every acknowledged decision, as the archive does. For a backup, its
 	// number: those between it and the epoch's first belong to a lost history, and are no valid bases.
 	LastKnownNumber uint64 `protobuf:"varint,1,opt,name=last_known_number,json=lastKnownNumber,proto3" json:"last_known_number,omitempty"`
-	// From command version 5 on: the number of an earlier publication is uncertain, so no earlier snapshot can be read.
-	EndsHistory   bool `protobuf:"varint,520,opt,name=ends_history,json=endsHistory,proto3" json:"ends_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BeginEpoch) Reset() {
@@ -1779,13 +1777,6 @@ func (x *BeginEpoch) GetLastKnownNumber() uint64 {
 		return x.LastKnownNumber
 	}
 	return 0
-}
-
-func (x *BeginEpoch) GetEndsHistory() bool {
-	if x != nil {
-		return x.EndsHistory
-	}
-	return false
 }
 
 // CommitAges states for each of the ascending numbers that it is at least so old.
@@ -2171,8 +2162,7 @@ type CatalogHeader struct {
 	PartsEnabled     bool   `protobuf:"varint,40,opt,name=parts_enabled,json=partsEnabled,proto3" json:"parts_enabled,omitempty"`
 	// A release with parts initialized the cluster, so it began without older gateways.
 	CreatedWithParts bool `protobuf:"varint,41,opt,name=created_with_parts,json=createdWithParts,proto3" json:"created_with_parts,omitempty"`
-	// These are set from command version 5 on; see catalog/retention.go.
-	HistoryStart  uint64      `protobuf:"varint,520,opt,name=history_start,json=historyStart,proto3" json:"history_start,omitempty"`
+	// Set from command version 5 on; see catalog/retention.go.
 	CommitAges    *CommitAges `protobuf:"bytes,521,opt,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2346,13 +2336,6 @@ func (x *CatalogHeader) GetCreatedWithParts() bool {
 		return x.CreatedWithParts
 	}
 	return false
-}
-
-func (x *CatalogHeader) GetHistoryStart() uint64 {
-	if x != nil {
-		return x.HistoryStart
-	}
-	return 0
 }
 
 func (x *CatalogHeader) GetCommitAges() *CommitAges {
@@ -3835,11 +3818,10 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\"O\n" +
 	"\x0fArchiveLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
-	"\x10inherits_uploads\x18\xf5\x03 \x01(\bR\x0finheritsUploads\"\\\n" +
+	"\x10inherits_uploads\x18\xf5\x03 \x01(\bR\x0finheritsUploads\"8\n" +
 	"\n" +
 	"BeginEpoch\x12*\n" +
-	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\"\n" +
-	"\fends_history\x18\x88\x04 \x01(\bR\vendsHistory\"H\n" +
+	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\"H\n" +
 	"\n" +
 	"CommitAges\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12 \n" +
@@ -3863,7 +3845,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
 	"invitation\x12C\n" +
 	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
-	"\x06record\"\xce\a\n" +
+	"\x06record\"\xa8\a\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3891,8 +3873,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"epoch_ends\x18\xa0\x01 \x03(\v2\x17.chunksched.v1.EpochEndR\tepochEnds\x12-\n" +
 	"\x12rolled_back_number\x18\xa1\x01 \x01(\x04R\x10rolledBackNumber\x12#\n" +
 	"\rparts_enabled\x18( \x01(\bR\fpartsEnabled\x12,\n" +
-	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\x12$\n" +
-	"\rhistory_start\x18\x88\x04 \x01(\x04R\fhistoryStart\x12;\n" +
+	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\x12;\n" +
 	"\vcommit_ages\x18\x89\x04 \x01(\v2\x19.chunksched.v1.CommitAgesR\n" +
 	"commitAges\"Z\n" +
 	"\vLostHistory\x12*\n" +
