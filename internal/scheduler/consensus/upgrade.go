@@ -40,6 +40,16 @@ func (n *Node) GetCommonCommandVersion() uint32 {
 	return version
 }
 
+// ListPeersBelowCommandVersion queries both peers, and names those that answer with a Config.MaxCommandVersion below version.
+func (n *Node) ListPeersBelowCommandVersion(ctx context.Context, version uint32) (names []string) {
+	for _, name := range n.members {
+		if status := n.fetchStatus(ctx, name); status.State != StateUnreachable && max(status.CommandVersion, status.MaxCommandVersion) < version {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // GetAppliedIndex returns the index of the last entry or checkpoint that a Comparable has applied.
 func (n *Node) GetAppliedIndex() uint64 { return n.agreement.getNewestDigest().Index }
 
