@@ -71,8 +71,9 @@ func TestReleasedSchedulerFollowsLeadsAndRecoversFromANewArchive(t *testing.T) {
 		for _, scheduler := range schedulers[:2] {
 			scheduler.Command[0] = binary
 		}
-		c.rebootSchedulers(schedulers, os.RemoveAll)
+		processes := c.rebootSchedulers(schedulers, os.RemoveAll)
 		c.waitForEpoch(uint64(epoch + 1))
+		require.True(t, processes[0].hasOutput("sealed the archive") || processes[1].hasOutput("sealed the archive"), "%s has not sealed epoch %d", binary, epoch+1)
 		waitUntil(t, "the recovery has ended", func() bool { return !c.getStatus().Restoring })
 		require.True(t, expectedRows == c.runCommand("query corrected"), "epoch %d", epoch+1)
 		require.Contains(t, c.runCommand("dataset list"), "dataset-4")

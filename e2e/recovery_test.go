@@ -32,7 +32,7 @@ func (d *devCluster) getSchedulers() (schedulers []*node) {
 }
 
 // rebootSchedulers kills the schedulers, calls changeDisk, and starts them without their marks.
-func (w workspace) rebootSchedulers(schedulers []*node, changeDisk func(directory string) error) {
+func (w workspace) rebootSchedulers(schedulers []*node, changeDisk func(directory string) error) (processes []*process) {
 	for _, scheduler := range schedulers {
 		killNode(w.t, *scheduler)
 	}
@@ -41,8 +41,9 @@ func (w workspace) rebootSchedulers(schedulers []*node, changeDisk func(director
 		require.NoError(w.t, changeDisk(scheduler.DataDirectory))
 	}
 	for _, scheduler := range schedulers {
-		w.startNode(scheduler)
+		processes = append(processes, w.startNode(scheduler))
 	}
+	return processes
 }
 
 func copyDisk(directory string) error { return os.CopyFS(directory+".old", os.DirFS(directory)) }

@@ -30,9 +30,13 @@ type fixture struct {
 }
 
 // newFixture verifies at the end of the test that a checkpoint and the records each reproduce the catalog.
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB) *fixture { return newFixtureAtVersion(t, MaxCommandVersion) }
+
+func newFixtureAtVersion(t testing.TB, commandVersion uint32) *fixture {
 	f := &fixture{Catalog: New(), t: t}
-	f.mustApply(NewInitializeEffect("cluster", nil))
+	initialize := NewInitializeEffect("cluster", nil)
+	initialize.GetInitialize().CommandVersion = commandVersion
+	f.mustApply(initialize)
 	f.createDataset(&pb.Dataset{Name: datasetName})
 	t.Cleanup(f.verifyReproduction)
 	return f

@@ -68,15 +68,27 @@ type model struct {
 
 func TestNoLostUpdateAndNoRefusalWithoutAConflict(t *testing.T) {
 	t.Parallel()
+	t.Run("newest command version", func(t *testing.T) { runModels(t, MaxCommandVersion, MaxCommandVersion) })
+	t.Run("command version 4", func(t *testing.T) { runModels(t, BaseCommandVersion, BaseCommandVersion) })
+	t.Run("across the raise", func(t *testing.T) { runModels(t, BaseCommandVersion, MaxCommandVersion) })
+}
+
+// runModels starts each model at firstVersion, and raises it to lastVersion at a step that the seed selects.
+func runModels(t *testing.T, firstVersion, lastVersion uint32) {
+	t.Parallel()
 	counts := map[string]int{}
 	for seed := range uint64(400) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := &model{fixture: newFixture(t), modelState: modelState{dataset: -1}, random: rand.New(rand.NewPCG(seed, 0)), mergesStamps: seed%4 == 0, counts: counts}
+			m := &model{fixture: newFixtureAtVersion(t, firstVersion), modelState: modelState{dataset: -1}, random: rand.New(rand.NewPCG(seed, 0)), mergesStamps: seed%4 == 0, counts: counts}
 			m.limits.endedChanges, m.limits.unchangedChanges = 3, 1
 			if m.mergesStamps {
 				m.limits.deletedRanges = 2
 			}
-			for range 300 {
+			for step := range uint64(300) {
+				// The restore of an earlier backup lowers the version again.
+				if step >= seed%300 && m.CommandVersion() < lastVersion {
+					m.mustApply(NewRaiseEffect(lastVersion))
+				}
 				m.runStep()
 				m.compareContents()
 			}

@@ -104,11 +104,16 @@ func drawRequest(t *rapid.T, f *placementtest.Fixture) *pb.ChangeRequest {
 // later still gives a state that follows the same log to the same result. The catalog's
 // records alone reproduce the catalog.
 func TestArbitraryCommands(t *testing.T) {
+	t.Run("newest command version", func(t *testing.T) { checkArbitraryCommands(t, catalog.MaxCommandVersion) })
+	t.Run("from command version 4", func(t *testing.T) { checkArbitraryCommands(t, catalog.BaseCommandVersion) })
+}
+
+func checkArbitraryCommands(t *testing.T, firstVersion uint32) {
 	rapid.Check(t, func(t *rapid.T) {
 		views := &subscriber{snapshot.Empty(), map[uint32]map[uint64]uint64{}}
 		var log []*pb.Command
 		archived := catalog.New()
-		f := placementtest.New(t, func(command *pb.Command, result *placement.Result) {
+		f := placementtest.NewAtVersion(t, firstVersion, func(command *pb.Command, result *placement.Result) {
 			log = append(log, command)
 			views.apply(t, result)
 			for _, record := range result.Records {
@@ -129,6 +134,12 @@ func TestArbitraryCommands(t *testing.T) {
 		submit := func(t *rapid.T) { _, _ = f.Submit(drawRequest(t, f)) }
 		t.Repeat(map[string]func(*rapid.T){
 			"submit": submit, "submit again": submit,
+			"raise the command version": func(t *rapid.T) {
+				if f.CommandVersion() == catalog.MaxCommandVersion {
+					t.Skip()
+				}
+				f.MustRun(&pb.Command{CommandVersion: catalog.MaxCommandVersion})
+			},
 			"complete change": func(t *rapid.T) {
 				change := drawChange(t)
 				f.Start(change)

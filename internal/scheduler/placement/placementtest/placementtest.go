@@ -35,8 +35,13 @@ type Fixture struct {
 
 // New returns an initialized state with one empty dataset. onApply may be nil.
 func New(t require.TestingT, onApply func(*pb.Command, *placement.Result)) *Fixture {
+	return NewAtVersion(t, catalog.MaxCommandVersion, onApply)
+}
+
+// NewAtVersion is New for a state of commandVersion.
+func NewAtVersion(t require.TestingT, commandVersion uint32, onApply func(*pb.Command, *placement.Result)) *Fixture {
 	f := &Fixture{State: placement.New(), T: t, Term: 1, OnApply: onApply}
-	f.MustRun(&pb.Command{CommandVersion: catalog.MaxCommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
+	f.MustRun(&pb.Command{CommandVersion: commandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
 	f.CreateDataset(&pb.Dataset{Name: DatasetName})
 	return f
 }
