@@ -143,7 +143,9 @@ func (c *checker) checkEngineReads() {
 
 func (f fault) breaksEngine() bool { return f.Name == faultBrokenEngine || f.Name == faultForging }
 
-// mayFailEngineQuery accepts only faults of the holders of the query's chunks.
+func (f fault) hindersEngine() bool { return f.Name != faultDrained }
+
+// mayFailEngineQuery accepts only faults of the holders and joiners of the query's chunks.
 func (c *checker) mayFailEngineQuery(r keyRangeRead) bool {
 	target, quorum := c.newKeyTarget(r.Read, r.FromKey, r.ToKey), 2
 	if r.SkipsAgreement {
@@ -151,10 +153,31 @@ func (c *checker) mayFailEngineQuery(r keyRangeRead) bool {
 	}
 	return r.Read.Failure != "stale_snapshot" && c.hasHeldChunk(target, func(held heldChunk) bool {
 		holders := c.listEngineHolders(held, r.Read)
-		faultyCount := c.countFaultyHolders(holders, r.Read, target.listedAt, func(f fault) bool { return f.Name != faultDrained })
-		return faultyCount > 0 && len(holders)-faultyCount < quorum || c.lacksIntactHolder(held, r.Read, target.listedAt) ||
-			r.SkipsAgreement && c.mayHaveNoContinuation(r, held, holders)
+		faultyCount := c.countFaultyHolders(holders, r.Read, target.listedAt, fault.hindersEngine)
+		return faultyCount > 0 && len(holders)-faultyCount+c.countExpectedCopies(held, holders, r.Read, target.listedAt) < quorum ||
+			c.lacksIntactHolder(held, r.Read, target.listedAt) || r.SkipsAgreement && c.mayHaveNoContinuation(r, held, holders)
 	})
+}
+
+// countExpectedCopies counts the whole copies that holders lack of the floor, and whose absence no fault explains.
+// A query must wait for a healthy joiner. The record does not name joiners, so any other worker may be one.
+// A whole chunk is below its floor only from the fault of a former holder until the repair.
+func (c *checker) countExpectedCopies(held heldChunk, holders []string, r read, listedAt time.Duration) int {
+	formerHolders := c.listFormerHolders(held.Version)
+	faultyWorkers := map[string]bool{}
+	for _, f := range c.Faults {
+		switch {
+		case !strings.HasPrefix(f.Target, roleWorker) || slices.Contains(holders, f.Target):
+		case held.hasParts():
+			if c.countFaultyHolders([]string{f.Target}, r, listedAt, fault.hindersEngine) > 0 {
+				faultyWorkers[f.Target] = true
+			}
+		// A scanner can miss the listing that named the floor's holders.
+		case f.Start < r.End && (len(formerHolders) < floor || slices.Contains(formerHolders, f.Target)):
+			faultyWorkers[f.Target] = true
+		}
+	}
+	return max(0, floor-len(holders)-len(faultyWorkers))
 }
 
 // mayHaveNoContinuation reports whether a holder's connection may have broken where no other answer can continue its own:

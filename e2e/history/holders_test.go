@@ -170,3 +170,16 @@ func (c *checker) listEngineHolders(held heldChunk, r read) (holders []string) {
 	}
 	return holders
 }
+
+// listFormerHolders returns each worker that any listing names as a holder of the whole version.
+func (c *checker) listFormerHolders(version uint64) (holders []string) {
+	for _, listing := range c.HolderListings {
+		for _, held := range listing.Chunks {
+			if held.Version == version && !held.hasParts() {
+				holders = append(holders, held.Replicas...)
+			}
+		}
+	}
+	slices.Sort(holders)
+	return slices.Compact(holders)
+}

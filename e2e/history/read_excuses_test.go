@@ -108,14 +108,35 @@ func TestExcusesOfFailedReadsHideNoViolation(t *testing.T) {
 		}},
 		{"one of two whole copies", ruleFailedEngineQuery, func(h *history, isViolated bool) {
 			h.splitChunk("worker-5", "worker-6")
+			h.addFault(faultKilled, "worker-7")
 			h.addFaults(faultKilled, isViolated, "worker-5")
+			h.failEngineRead(false, 0)
+		}},
+		{"no healthy joiner", ruleFailedEngineQuery, func(h *history, isViolated bool) {
+			h.splitChunk("worker-5", "worker-6")
+			if h.addFault(faultKilled, "worker-5"); !isViolated {
+				h.addFault(faultKilled, "worker-7")
+			}
+			h.failEngineRead(false, 0)
+		}},
+		{"no healthy joiner without agreement", ruleFailedEngineQuery, func(h *history, isViolated bool) {
+			h.splitChunk("worker-5")
+			if h.addFaults(faultKilled, false, "worker-5", "worker-6"); !isViolated {
+				h.addFault(faultKilled, "worker-7")
+			}
+			h.failEngineRead(true, 0)
+		}},
+		{"whole chunk that awaits the repair of a lost copy", ruleFailedEngineQuery, func(h *history, isViolated bool) {
+			h.addHolders(1, 10, holders[:2]...)
+			h.addFault(faultKilled, holders[0])
+			h.Faults = append(h.Faults, fault{buildInterval(2), faultKilled, map[bool]string{false: holders[2], true: "worker-9"}[isViolated]})
 			h.failEngineRead(false, 0)
 		}},
 		{"no spare whole copy", ruleFailedEngineQuery, func(h *history, isViolated bool) {
 			if h.splitChunk("worker-5", "worker-6", "worker-7"); !isViolated {
 				h.WholeCopies[2].At = time.Minute
 			}
-			h.addFault(faultKilled, "worker-5")
+			h.addFaults(faultKilled, false, "worker-5", "worker-8")
 			h.failEngineRead(false, 0)
 		}},
 		{"join from a lost part", ruleFailedEngineQuery, func(h *history, isViolated bool) {
