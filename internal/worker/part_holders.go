@@ -24,7 +24,7 @@ type partHolders struct {
 	omittedJoins map[uint64][]*pb.JoinedPart
 }
 
-// observeJoins looks up the parts of the assignment's new joins, and forgets those of the ended ones.
+// observeJoins records or looks up the holders of the assignment's new joins, and forgets those of the ended ones.
 func (f *fetcher) observeJoins(ctx context.Context, assignment *pb.Assignment) {
 	if assignment == nil {
 		return
@@ -45,10 +45,15 @@ func (f *fetcher) observeJoins(ctx context.Context, assignment *pb.Assignment) {
 			p.forgetJoin(version)
 		case p.joinedParts[version] == nil:
 			p.joinedParts[version] = parts
+			var unresolvedParts []*pb.JoinedPart
 			for _, part := range parts {
-				p.holders[part.GetVersion()] = nil
+				holders := &pb.GetChunkSourcesResponse{Peers: part.GetHolders()}
+				if len(f.listPeers(holders)) == 0 {
+					holders, unresolvedParts = nil, append(unresolvedParts, part)
+				}
+				p.holders[part.GetVersion()] = holders
 			}
-			go f.lookUpParts(ctx, parts)
+			go f.lookUpParts(ctx, unresolvedParts)
 		}
 	}
 	if !assignment.GetMorePages() {

@@ -27,6 +27,8 @@ const (
 	maxFoundBytes = httpserver.MaxMessageBytes * 3 / 4
 	// maxAttachedSources keeps an assignment within the message limit: a presigned URL can have 2 kB.
 	maxAttachedSources = 32
+	// maxBytesWithHolders is the size of an assignment from which its further parts get no holders.
+	maxBytesWithHolders = httpserver.MaxMessageBytes / 4
 	// attachTimeout bounds the delay of an assignment while S3 credentials are refreshed.
 	attachTimeout = 100 * time.Millisecond
 )
@@ -56,15 +58,16 @@ func (s *Service) resolveURLs(ctx context.Context, sources *pb.GetChunkSourcesRe
 	return err
 }
 
-// attachSources returns update with DownloadOrder.sources set in its first orders.
+// attachSources returns update with DownloadOrder.sources and JoinedPart.holders set in its first orders.
 func (s *Service) attachSources(ctx context.Context, update *pb.WorkerUpdate) *pb.WorkerUpdate {
 	hasOrder := func(entry *pb.AssignmentEntry) bool { return entry.GetDownload() != nil }
 	if !slices.ContainsFunc(update.GetAssignment().GetEntries(), hasOrder) {
 		return update
 	}
+	update = proto.CloneOf(update)
+	s.attachPartHolders(update.GetAssignment())
 	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
-	update = proto.CloneOf(update)
 	attachedCount := 0
 	for _, entry := range update.GetAssignment().GetEntries() {
 		if !hasOrder(entry) || attachedCount == maxAttachedSources {
@@ -79,6 +82,25 @@ func (s *Service) attachSources(ctx context.Context, update *pb.WorkerUpdate) *p
 		attachedCount++
 	}
 	return update
+}
+
+// attachPartHolders lets a join run even if the schedulers stop right after its order. The worker looks up a part without holders.
+func (s *Service) attachPartHolders(assignment *pb.Assignment) {
+	size := proto.Size(assignment)
+	for _, entry := range assignment.GetEntries() {
+		parts := entry.GetDownload().GetParts()
+		if len(parts) == 0 || size >= maxBytesWithHolders {
+			continue
+		}
+		view := s.driver.Lock()
+		for _, part := range parts {
+			if sources, err := view.Core.GetChunkSources(part.GetVersion()); err == nil && size < maxBytesWithHolders {
+				part.Holders = sources.GetPeers()
+				size += proto.Size(part)
+			}
+		}
+		view.Unlock()
+	}
 }
 
 // FindVersions scans the catalog for hashes: an index would take memory for every

@@ -1512,10 +1512,12 @@ func (x *DownloadOrder) GetPrefersOrigin() bool {
 }
 
 type JoinedPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Root          string                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Size    int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Root    string                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	// The peers of GetChunkSources when the order was sent, so that the join needs no scheduler. They may be missing.
+	Holders       []*RoutingWorker `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,6 +1571,13 @@ func (x *JoinedPart) GetRoot() string {
 		return x.Root
 	}
 	return ""
+}
+
+func (x *JoinedPart) GetHolders() []*RoutingWorker {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
 }
 
 // WorkerReport is sent every heartbeat interval, after a Hello, and when a
@@ -4909,12 +4918,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\vobject_size\x18\r \x01(\x03R\n" +
 	"objectSize\x12/\n" +
 	"\x05parts\x18\x0e \x03(\v2\x19.chunksched.v1.JoinedPartR\x05parts\x12%\n" +
-	"\x0eprefers_origin\x18\x0f \x01(\bR\rprefersOriginJ\x04\b\v\x10\f\"N\n" +
+	"\x0eprefers_origin\x18\x0f \x01(\bR\rprefersOriginJ\x04\b\v\x10\f\"\x86\x01\n" +
 	"\n" +
 	"JoinedPart\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\tR\x04root\"\xb3\t\n" +
+	"\x04root\x18\x03 \x01(\tR\x04root\x126\n" +
+	"\aholders\x18\x04 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\aholders\"\xb3\t\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -5341,90 +5351,91 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	39, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	24, // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	17, // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	3,  // 26: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	67, // 27: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	20, // 28: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	21, // 29: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	22, // 30: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	19, // 31: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	10, // 32: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
-	0,  // 33: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 34: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	68, // 35: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	39, // 36: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	27, // 37: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	16, // 38: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 39: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	35, // 40: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	5,  // 41: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	37, // 42: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	8,  // 43: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	7,  // 44: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	4,  // 45: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	34, // 46: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	32, // 47: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
-	30, // 48: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
-	31, // 49: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
-	33, // 50: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
-	36, // 51: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	69, // 52: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	19, // 53: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	19, // 54: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	19, // 55: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	19, // 56: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	60, // 57: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	70, // 58: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	39, // 59: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	40, // 60: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	38, // 61: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	71, // 62: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	72, // 63: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	73, // 64: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	71, // 65: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	45, // 66: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	18, // 67: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	35, // 68: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	42, // 69: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	74, // 70: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	71, // 71: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	75, // 72: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	56, // 73: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	57, // 74: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	44, // 75: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	65, // 76: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	65, // 77: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	65, // 78: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	58, // 79: chunksched.v1.CountRowsResponse.min_counts:type_name -> chunksched.v1.CountRowsResponse.MinCountsEntry
-	59, // 80: chunksched.v1.CountRowsResponse.max_counts:type_name -> chunksched.v1.CountRowsResponse.MaxCountsEntry
-	65, // 81: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27, // 82: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	73, // 83: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	73, // 84: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11, // 85: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28, // 86: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23, // 87: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25, // 88: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	41, // 89: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	47, // 90: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	49, // 91: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	50, // 92: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	52, // 93: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	54, // 94: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12, // 95: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29, // 96: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24, // 97: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26, // 98: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	46, // 99: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	48, // 100: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	42, // 101: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	51, // 102: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	53, // 103: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	55, // 104: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	95, // [95:105] is the sub-list for method output_type
-	85, // [85:95] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	39, // 26: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
+	3,  // 27: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	67, // 28: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	20, // 29: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	21, // 30: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	22, // 31: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	19, // 32: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	10, // 33: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	0,  // 34: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 35: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	68, // 36: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	39, // 37: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	27, // 38: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	16, // 39: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 40: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	35, // 41: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	5,  // 42: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	37, // 43: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	8,  // 44: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	7,  // 45: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	4,  // 46: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
+	34, // 47: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	32, // 48: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
+	30, // 49: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
+	31, // 50: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
+	33, // 51: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
+	36, // 52: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	69, // 53: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	19, // 54: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	19, // 55: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	19, // 56: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	19, // 57: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	60, // 58: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	70, // 59: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	39, // 60: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	40, // 61: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	38, // 62: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	71, // 63: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	72, // 64: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	73, // 65: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	71, // 66: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	45, // 67: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	18, // 68: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	35, // 69: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	42, // 70: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	74, // 71: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	71, // 72: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	75, // 73: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	56, // 74: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	57, // 75: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	44, // 76: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	65, // 77: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	65, // 78: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	65, // 79: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	58, // 80: chunksched.v1.CountRowsResponse.min_counts:type_name -> chunksched.v1.CountRowsResponse.MinCountsEntry
+	59, // 81: chunksched.v1.CountRowsResponse.max_counts:type_name -> chunksched.v1.CountRowsResponse.MaxCountsEntry
+	65, // 82: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27, // 83: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	73, // 84: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	73, // 85: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11, // 86: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28, // 87: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23, // 88: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25, // 89: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	41, // 90: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	47, // 91: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	49, // 92: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	50, // 93: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	52, // 94: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	54, // 95: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12, // 96: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29, // 97: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24, // 98: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26, // 99: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	46, // 100: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	48, // 101: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	42, // 102: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	51, // 103: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	53, // 104: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	55, // 105: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	96, // [96:106] is the sub-list for method output_type
+	86, // [86:96] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
