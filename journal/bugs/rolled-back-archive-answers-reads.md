@@ -10,4 +10,6 @@
 
 **Cost.** `config get` and `change list` need a read of the archive or the workers' votes. All wait three heartbeat intervals longer after a recovery, and fail while it lacks a majority of the workers.
 
-**Test.** `TestHistoryOfOperatorProceduresKeepsPromises`.
+**Open.** Until a worker reports, `change status` shows a cancelled change as pending, also to a publisher whose revocation the archive lacks. By the code, `chunk explain` and `GetChunkURL` do not wait either; no test shows that. `status` and `node list` break no promise, because only administrators can call them, and they must describe a waiting recovery.
+
+**Tests.** `TestHistoryOfOperatorProceduresKeepsPromises`. `TestRolledBackArchiveShowsNoChangeBeforeTheWorkersReport` is expected to fail.
