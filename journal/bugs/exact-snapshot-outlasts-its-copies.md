@@ -17,4 +17,4 @@
 
 **Limit.** The leader cannot wait for a gateway that is silent or lagging, or is of v0.4.0. Its query can still be aborted, if N is older than the grace window.
 
-**Tests.** `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot`.
+**Tests.** `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot`. `TestCopiesOutlastAnExactSnapshotQueryOfASilentOrLaggingGateway` shows the limit, and is expected to fail.
