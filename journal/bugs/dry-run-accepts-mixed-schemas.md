@@ -8,4 +8,6 @@
 
 **Fix.** Files without a reference in the catalog are compared with the first of them, by the hashes that their checks have computed. Each request of the client repeats the last file of the previous one.
 
-**Tests.** `TestDryRunComparesTheFilesOfAFirstImport`.
+**Open.** In a gap between two schemas, each file is compared only with the catalog's chunks, and may match either. The submission compares adjoining files with each other, so the import still applies in part.
+
+**Tests.** `TestDryRunComparesTheFilesOfAFirstImport`. `TestDryRunComparesTheFilesInAGapBetweenTwoSchemas` is expected to fail.
