@@ -8,7 +8,7 @@
 
 **Fix.** It first checks that the store has that head.
 
-**Limit.** A segment that is written before the next poll, or a starting scheduler's probe, still creates the directory. Neither makes it an archive.
+**Limit.** A segment that is written before the next poll, or a starting scheduler's probe, still creates the directory. That breaks no promise, because neither makes it an archive: a write to it fails, so no call is acknowledged from it.
 
 **Cost.** One LIST for each recorded number.
 

@@ -10,6 +10,6 @@
 
 **Cost.** An archive write for each page of `usage`, also on the dashboard, and every 5 minutes: about 50 bytes for each worker (calculated). `usage` waits for the archive, and for up to 8 s if that has just begun to hang.
 
-**Limits.** Figures that no administrator has read can be 5 minutes old, like the bytes that a gateway has not yet reported. During an outage of the archive, `usage` answers without it, and nothing is closed early, so that the backlog does not grow. No figure can be made durable then.
+**Limits.** Figures that no administrator has read can be 5 minutes old, like the bytes that a gateway has not yet reported. During an outage of the archive, `usage` answers without it, and nothing is closed early, so that the backlog does not grow. No figure can be made durable then. The loss of those 5 minutes breaks no promise, because no call has acknowledged the figures, and v0.4.0 documented the loss of an hour.
 
 **Tests.** `TestRecoveryKeepsTheUsageOfTheOpenHour`, `TestShownUsageSurvivesTheLossOfEverySchedulerDisk`, `TestFrequentClosingsLoseNoUsage`, `TestUsageAddsNoRecordsDuringAnArchiveOutage`.

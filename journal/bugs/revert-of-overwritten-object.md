@@ -10,4 +10,6 @@
 
 **Cost.** One read of each imported object that returns within the retention. Up to 1 GiB, the undo waits for it, for at most 5 s: in the simulator's three sites, the revert of a 500 MB chunk takes 2.0 s instead of 1.4 s. The origin's attestation of the SHA-256 replaces that read.
 
+**Limit.** Hashing after the publication breaks no promise: the version still needs its floor of verified copies, readers get the right bytes, and `status` lists the object, as it would one that is overwritten later.
+
 **Tests.** `TestCorrectionThatOverwroteItsObjectCannotBeUndone`, `TestUndoPublishesNoObjectThatWasOverwrittenWithTheSameSize`, `TestRevertedObjectIsHashedBeforeItsPublicationOrElseAfter`.
