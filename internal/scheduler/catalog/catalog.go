@@ -41,6 +41,8 @@ type Catalog struct {
 	heldSince     uint64
 	// commitAges is described in retention.go.
 	commitAges *pb.CommitAges
+	// servedBatches is replaced rather than modified.
+	servedBatches []*pb.ServedBatch
 	// revoked is sorted, and replaced rather than modified.
 	revoked                              []string
 	drained                              boundedSet[string]

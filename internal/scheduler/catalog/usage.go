@@ -8,6 +8,9 @@ import (
 // Ledger returns the closed usage, which only Apply may modify.
 func (c *Catalog) Ledger() usage.Ledger { return c.ledger }
 
+// ServedBatches returns the last batch of each gateway process whose bytes the ledger may have. The result must not be modified.
+func (c *Catalog) ServedBatches() []*pb.ServedBatch { return c.servedBatches }
+
 // NewUsageEffect adds the periods of accounts to the ledger.
 func NewUsageEffect(accounts []*pb.UsageAccount) *pb.CatalogEffect {
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_RecordUsage{RecordUsage: &pb.RecordUsage{Accounts: accounts}}}
@@ -19,4 +22,5 @@ func (c *Catalog) applyRecordUsage(effect *pb.RecordUsage) {
 		c.ledger.AddAccount(account, resolution)
 	}
 	c.ledger.EvictAccounts(c.limits.usageAccounts, resolution)
+	c.servedBatches = usage.MergeBatches(c.servedBatches, effect.GetServedBatches())
 }

@@ -17,9 +17,7 @@ import (
 const (
 	// maxClosingsPerBarrier spreads the end of an hour over several commits.
 	maxClosingsPerBarrier = 1000
-	// maxServedBatches is above the number of gateway processes that can be repeating a batch.
-	maxServedBatches = 4096
-	secondsPerHour   = 3600
+	secondsPerHour        = 3600
 )
 
 // openUsage mirrors pb.OpenUsage.
@@ -85,8 +83,18 @@ func (s *State) closeUsage(workers ...Worker) {
 		}
 	}
 	if len(accounts) > 0 {
-		s.applyEffect(catalog.NewUsageEffect(accounts))
+		effect := catalog.NewUsageEffect(accounts)
+		if s.CommandVersion() >= 5 {
+			effect.GetRecordUsage().ServedBatches = s.listUnrecordedBatches()
+		}
+		s.applyEffect(effect)
 	}
+}
+
+// listUnrecordedBatches returns the counted batches that the catalog lacks. A gateway may repeat them after a recovery.
+func (s *State) listUnrecordedBatches() []*pb.ServedBatch {
+	sequences := usage.IndexBatches(s.catalog.ServedBatches())
+	return slices.DeleteFunc(slices.Clone(s.servedBatches), func(batch *pb.ServedBatch) bool { return batch.GetSequence() <= sequences[batch.GetProcess()] })
 }
 
 // BuildUsageCommands returns the commands that move the open usage of the selected workers to
@@ -145,20 +153,13 @@ func (s *State) applyServedBytes(served *pb.ServedBytes) error {
 	if len(served.GetWorkers()) != len(served.GetByteCounts()) {
 		return catalog.Errorf(catalog.Invalid, "%d workers have %d byte_counts", len(served.GetWorkers()), len(served.GetByteCounts()))
 	}
-	sequences := map[uint64]uint64{}
-	for _, batch := range served.GetBatches() {
-		sequences[batch.GetProcess()] = batch.GetSequence()
-	}
-	var batches []*pb.ServedBatch
+	sequences := usage.IndexBatches(served.GetBatches())
 	for _, last := range s.servedBatches {
-		if sequence, found := sequences[last.GetProcess()]; !found {
-			batches = append(batches, last)
-		} else if last.GetSequence() >= sequence {
+		if sequence, found := sequences[last.GetProcess()]; found && last.GetSequence() >= sequence {
 			return catalog.Errorf(catalog.Unavailable, "batch %d of process %d is already counted, so the others must be repeated", sequence, last.GetProcess())
 		}
 	}
-	batches = append(batches, served.GetBatches()...)
-	s.servedBatches = batches[max(len(batches)-maxServedBatches, 0):]
+	s.servedBatches = usage.MergeBatches(s.servedBatches, served.GetBatches())
 	for index, id := range served.GetWorkers() {
 		if worker := s.Worker(id); !worker.IsZero() {
 			worker.openUsage.servedBytes = usage.AddSaturating(worker.openUsage.servedBytes, max(served.GetByteCounts()[index], 0))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/usage"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -38,7 +39,7 @@ func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
 	s.buildIndexes()
 	s.unarchived, s.elapsed, s.lastWorker = former.unarchived, former.elapsed, former.lastWorker
 	s.number, s.historyStart, s.restoring = former.transaction.number, former.transaction.number, true
-	s.usageHour, s.servedBatches = former.usageHour, former.servedBatches
+	s.usageHour, s.servedBatches = former.usageHour, usage.MergeBatches(former.catalog.ServedBatches(), former.servedBatches)
 	s.loadCommitAges()
 	for worker := range former.Workers() {
 		worker.openUsage = former.getOpenUsage(worker)

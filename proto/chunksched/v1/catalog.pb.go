@@ -2163,7 +2163,9 @@ type CatalogHeader struct {
 	// A release with parts initialized the cluster, so it began without older gateways.
 	CreatedWithParts bool `protobuf:"varint,41,opt,name=created_with_parts,json=createdWithParts,proto3" json:"created_with_parts,omitempty"`
 	// Set from command version 5 on; see catalog/retention.go.
-	CommitAges    *CommitAges `protobuf:"bytes,521,opt,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
+	CommitAges *CommitAges `protobuf:"bytes,521,opt,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
+	// Set from command version 5 on; see catalog/usage.go.
+	ServedBatches []*ServedBatch `protobuf:"bytes,522,rep,name=served_batches,json=servedBatches,proto3" json:"served_batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2341,6 +2343,13 @@ func (x *CatalogHeader) GetCreatedWithParts() bool {
 func (x *CatalogHeader) GetCommitAges() *CommitAges {
 	if x != nil {
 		return x.CommitAges
+	}
+	return nil
+}
+
+func (x *CatalogHeader) GetServedBatches() []*ServedBatch {
+	if x != nil {
+		return x.ServedBatches
 	}
 	return nil
 }
@@ -3845,7 +3854,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
 	"invitation\x12C\n" +
 	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
-	"\x06record\"\xa8\a\n" +
+	"\x06record\"\xec\a\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3875,7 +3884,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\rparts_enabled\x18( \x01(\bR\fpartsEnabled\x12,\n" +
 	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\x12;\n" +
 	"\vcommit_ages\x18\x89\x04 \x01(\v2\x19.chunksched.v1.CommitAgesR\n" +
-	"commitAges\"Z\n" +
+	"commitAges\x12B\n" +
+	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\"Z\n" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +
@@ -4082,11 +4092,12 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(ChunkFormat)(0),                // 44: chunksched.v1.ChunkFormat
 	(ObjectState)(0),                // 45: chunksched.v1.ObjectState
 	(*UsageAccount)(nil),            // 46: chunksched.v1.UsageAccount
-	(*Patch)(nil),                   // 47: chunksched.v1.Patch
-	(ChangePriority)(0),             // 48: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 49: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 50: chunksched.v1.Change
-	(*WorkerContact)(nil),           // 51: chunksched.v1.WorkerContact
+	(*ServedBatch)(nil),             // 47: chunksched.v1.ServedBatch
+	(*Patch)(nil),                   // 48: chunksched.v1.Patch
+	(ChangePriority)(0),             // 49: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 50: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 51: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 52: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
@@ -4139,29 +4150,30 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	22, // 47: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
 	23, // 48: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
 	19, // 49: chunksched.v1.CatalogHeader.commit_ages:type_name -> chunksched.v1.CommitAges
-	37, // 50: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	44, // 51: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 52: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	47, // 53: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	45, // 54: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	26, // 55: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
-	25, // 56: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
-	48, // 57: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	49, // 58: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	49, // 59: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	50, // 60: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	49, // 61: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
-	49, // 62: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	25, // 63: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 64: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 65: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	51, // 66: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	51, // 67: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	47, // 50: chunksched.v1.CatalogHeader.served_batches:type_name -> chunksched.v1.ServedBatch
+	37, // 51: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	44, // 52: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 53: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	48, // 54: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	45, // 55: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	26, // 56: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
+	25, // 57: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
+	49, // 58: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	50, // 59: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	50, // 60: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	51, // 61: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	50, // 62: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
+	50, // 63: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	25, // 64: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 65: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 66: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	52, // 67: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	52, // 68: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }

@@ -678,8 +678,10 @@ func (x *UsageAccount) GetMountPointHash() uint64 {
 
 // RecordUsage adds the periods of each account to the catalog's.
 type RecordUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Accounts      []*UsageAccount        `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Accounts []*UsageAccount        `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// From command version 5 on: the batches that were counted since the previous record.
+	ServedBatches []*ServedBatch `protobuf:"bytes,501,rep,name=served_batches,json=servedBatches,proto3" json:"served_batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +719,13 @@ func (*RecordUsage) Descriptor() ([]byte, []int) {
 func (x *RecordUsage) GetAccounts() []*UsageAccount {
 	if x != nil {
 		return x.Accounts
+	}
+	return nil
+}
+
+func (x *RecordUsage) GetServedBatches() []*ServedBatch {
+	if x != nil {
+		return x.ServedBatches
 	}
 	return nil
 }
@@ -1289,9 +1298,10 @@ const file_chunksched_v1_volunteers_proto_rawDesc = "" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
 	"\aperiods\x18\x03 \x01(\fR\aperiods\x12(\n" +
-	"\x10mount_point_hash\x18\x04 \x01(\x06R\x0emountPointHash\"F\n" +
+	"\x10mount_point_hash\x18\x04 \x01(\x06R\x0emountPointHash\"\x8a\x01\n" +
 	"\vRecordUsage\x127\n" +
-	"\baccounts\x18\x01 \x03(\v2\x1b.chunksched.v1.UsageAccountR\baccounts\"\xdf\x01\n" +
+	"\baccounts\x18\x01 \x03(\v2\x1b.chunksched.v1.UsageAccountR\baccounts\x12B\n" +
+	"\x0eserved_batches\x18\xf5\x03 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\"\xdf\x01\n" +
 	"\tOpenUsage\x12%\n" +
 	"\x0euptime_seconds\x18\x01 \x01(\x03R\ruptimeSeconds\x12.\n" +
 	"\x13stored_byte_seconds\x18\x02 \x01(\x03R\x11storedByteSeconds\x12!\n" +
@@ -1375,18 +1385,19 @@ var file_chunksched_v1_volunteers_proto_depIdxs = []int32{
 	0,  // 1: chunksched.v1.ListInvitationsResponse.invitations:type_name -> chunksched.v1.Invitation
 	0,  // 2: chunksched.v1.RevokeInvitationResponse.invitation:type_name -> chunksched.v1.Invitation
 	10, // 3: chunksched.v1.RecordUsage.accounts:type_name -> chunksched.v1.UsageAccount
-	13, // 4: chunksched.v1.ServedBytes.batches:type_name -> chunksched.v1.ServedBatch
-	13, // 5: chunksched.v1.ReportServedBytesRequest.batch:type_name -> chunksched.v1.ServedBatch
-	19, // 6: chunksched.v1.GetUsageResponse.entries:type_name -> chunksched.v1.UsageEntry
-	17, // 7: chunksched.v1.UsageService.GetOwnUsage:input_type -> chunksched.v1.GetUsageRequest
-	15, // 8: chunksched.v1.UsageService.ReportServedBytes:input_type -> chunksched.v1.ReportServedBytesRequest
-	18, // 9: chunksched.v1.UsageService.GetOwnUsage:output_type -> chunksched.v1.GetUsageResponse
-	16, // 10: chunksched.v1.UsageService.ReportServedBytes:output_type -> chunksched.v1.ReportServedBytesResponse
-	9,  // [9:11] is the sub-list for method output_type
-	7,  // [7:9] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 4: chunksched.v1.RecordUsage.served_batches:type_name -> chunksched.v1.ServedBatch
+	13, // 5: chunksched.v1.ServedBytes.batches:type_name -> chunksched.v1.ServedBatch
+	13, // 6: chunksched.v1.ReportServedBytesRequest.batch:type_name -> chunksched.v1.ServedBatch
+	19, // 7: chunksched.v1.GetUsageResponse.entries:type_name -> chunksched.v1.UsageEntry
+	17, // 8: chunksched.v1.UsageService.GetOwnUsage:input_type -> chunksched.v1.GetUsageRequest
+	15, // 9: chunksched.v1.UsageService.ReportServedBytes:input_type -> chunksched.v1.ReportServedBytesRequest
+	18, // 10: chunksched.v1.UsageService.GetOwnUsage:output_type -> chunksched.v1.GetUsageResponse
+	16, // 11: chunksched.v1.UsageService.ReportServedBytes:output_type -> chunksched.v1.ReportServedBytesResponse
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_volunteers_proto_init() }
