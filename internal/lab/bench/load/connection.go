@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -73,7 +74,8 @@ func (c *connection) get(ctx context.Context, target, byteRange string, deadline
 	if err != nil {
 		return nil, err
 	}
-	served.Snapshot, _ = strconv.ParseUint(c.codec.GetField("Chunksched-Snapshot"), 10, 64) // An error may have none.
+	// At a replaced version's URL, the gateway's own number has another header. An error may have neither.
+	served.Snapshot, _ = strconv.ParseUint(cmp.Or(c.codec.GetField("Chunksched-Newest-Snapshot"), c.codec.GetField("Chunksched-Snapshot")), 10, 64)
 	served.Stale = c.codec.GetField("Chunksched-Stale") == "true"
 	if c.Site != "" {
 		c.worker = c.codec.GetField("Chunksched-Worker")

@@ -104,6 +104,17 @@ func TestQueriesReachAGatewayThatHoldsEarlierOnes(t *testing.T) {
 	assert.Zero(t, result.Queries.Failed)
 }
 
+func TestGatewayIsCheckedByItsNewestSnapshot(t *testing.T) {
+	// The schedulers have published only snapshot 1.
+	for newest, expectsViolation := range map[string]bool{"1": false, "2": true} {
+		result := runLoad(t, 0, func(response http.ResponseWriter, rows []byte) {
+			response.Header().Set("Chunksched-Newest-Snapshot", newest)
+			_, _ = response.Write(rows)
+		})
+		assert.Equal(t, expectsViolation, len(result.Examples) > 0, "newest snapshot %s", newest)
+	}
+}
+
 func TestAnswersAreClassified(t *testing.T) {
 	const correct, wrong, failed = "correct", "wrong", "failed"
 	for name, testCase := range map[string]struct {
