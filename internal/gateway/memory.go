@@ -19,6 +19,8 @@ const (
 	maxUnreservedHeaderSize = 4 << 10
 	// maxUnreservedBufferSize is about what every query takes anyway.
 	maxUnreservedBufferSize = 64 << 10
+	// overtakingMargin exceeds the memory of the largest filter.
+	overtakingMargin = 8 << 20
 
 	// A refusal aborts an answer that has started, so that waits longer for memory, counted from
 	// the last time that any waiting query got some.
@@ -122,7 +124,7 @@ func (e *exchange) TryResizeBuffer(oldSize, newSize int) bool {
 }
 
 // reserveQueuedBuffer is ResizeBuffer(0, size) for a query that has not been admitted, and holds no buffer.
-// It waits in order of arrival, for as long as the admission queue would.
+// It waits for as long as the admission queue would, and leaves overtakingMargin to earlier arrivals.
 func (e *exchange) reserveQueuedBuffer(size int) error {
 	if size <= maxUnreservedBufferSize {
 		return nil
@@ -130,12 +132,18 @@ func (e *exchange) reserveQueuedBuffer(size int) error {
 	queue, share := e.server.memory.GetQueue(bufferScope), listScopes(bufferScope, e.client)[0]
 	ticket, deadline := queue.AddWaiter(share, 0), time.Now().Add(e.server.config.QueueTimeout)
 	defer queue.RemoveWaiter(ticket)
-	for queue.HasPrecedingWaiter(share, ticket) || !e.TryResizeBuffer(0, size) {
+	for {
+		probedSize := size
+		if queue.HasPrecedingWaiter(share, ticket) {
+			probedSize += overtakingMargin
+		}
+		if e.TryResizeBuffer(0, probedSize) {
+			return e.ResizeBuffer(probedSize, size)
+		}
 		if time.Now().After(deadline) || !ctxtime.Sleep(e.request.Context(), memoryPollInterval) {
 			return newMemoryProblem(bufferScope)
 		}
 	}
-	return nil
 }
 
 // ResizeBuffer implements memorybudget.Account.
