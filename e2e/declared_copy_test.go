@@ -110,3 +110,23 @@ func TestCopyOfAMovedOriginHoldsTheArchiveOfACopy(t *testing.T) {
 	w.requireCopyOf(sourceID, visible, flag)
 	assert.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
 }
+
+// The copy reaches its source's origin under a new address, and the former one does not answer it.
+func TestCopyRefusesAMovedOriginThatMayBeItsSources(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	former, address := dev.getNode("origin"), portstest.ReserveAddress(t)
+	moved := former
+	killNode(t, former)
+	w.startNode(&moved, "--listen", address, "--metrics-listen", portstest.ReserveAddress(t))
+	relocated := *dev
+	relocated.Nodes = slices.Clone(dev.Nodes)
+	for _, scheduler := range relocated.getSchedulers() {
+		scheduler.Command = removeFlag(scheduler.Command, "--origin")
+	}
+	schedulers, addresses := w.startSchedulersElsewhere(&relocated, func(node) string { return t.TempDir() },
+		"--origin", "https://"+address, "--origin", "https://"+getAddress(former)+"=https://"+address)
+	flag := w.redirectClient(w.getPath("cluster", "client.yaml"), addresses)
+	waitUntilNotReady(t, schedulers[0], "--as-copy")
+	assert.Contains(t, w.runFailingCommand("recover --as-copy %s", flag), "is the archive of the copy's source")
+}

@@ -6,8 +6,6 @@
 
 **Cause.** The choice between one change and steps summed free space that was smaller than a chunk.
 
-**Fix.** Unless a worker has room for all restored chunks, its space is rounded down to a multiple of the largest.
+**Fix.** Unless a worker has room for all restored chunks, its space is rounded down to a multiple of the largest, plus the smaller chunks that fit in the rest. Without that addition, another tester (a model) saw a fleet that was 38% full take 21 steps where one change fitted.
 
-**Cost.** With chunks of very different sizes, a nearly full fleet may take steps although one change would fit.
-
-**Tests.** `TestRestoreCountsOnlyTheSpaceOfWholeChunks`.
+**Tests.** `TestRestoreCountsOnlyTheSpaceOfWholeChunks`, `TestSmallChunksUseTheSpaceThatTheLargestLeaves`.

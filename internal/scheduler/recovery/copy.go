@@ -131,11 +131,12 @@ func (m *Manager) isCopiedArchive(ctx context.Context, found *archive.Archive, h
 	if recordedURL == "" || recordedURL == head.MovedFrom || recordedURL == found.URL() {
 		return false
 	}
-	// With --origin OLD=NEW, recordedURL also leads to found in the source, whose origin has moved.
-	if !m.isAtOtherURL(found, head, archived) && hasArchivedAddresses(head, m.process.GetSchedulerAddresses()) {
+	isSame, err := found.WasRecordedAs(ctx, recordedURL)
+	// With --origin OLD=NEW, found may be the source's store under a new address, unless OLD answers as another one.
+	if !m.isAtOtherURL(found, head, archived) && (err != nil || hasArchivedAddresses(head, m.process.GetSchedulerAddresses())) {
 		return false
 	}
-	return !found.WasRecordedAs(ctx, recordedURL)
+	return !isSame
 }
 
 // archiveCopiedDisk writes this disk's catalog to the configured store, if that is empty, so that a copy needs no access to its source's.

@@ -3,6 +3,8 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -46,19 +48,16 @@ func (c *restoreCall) detectFormats(ctx context.Context, versions []catalog.Vers
 
 // listSpareBytes returns catalog.Rollback.SpareBytes and BlockSizes for the addition of restored.
 func listSpareBytes(view driver.View, restored []catalog.Version) (spareBytes []int64, blockSizes []uint32) {
-	var largestSize, totalSize int64
-	for _, version := range restored {
-		largestSize, totalSize = max(largestSize, version.Size()), totalSize+version.Size()
+	sizes := make([]int64, len(restored))
+	for index, version := range restored {
+		sizes[index] = version.Size()
 	}
+	getUsableBytes := newSpaceRounder(sizes)
 	byOperator, largestBlockSizes := map[string]int64{}, map[string]uint32{}
 	for worker := range view.State.Workers() {
 		if worker.IsMember() {
 			byteCount := max(int64(restorableFill*float64(worker.Spec().GetCapacity()))-worker.Usage().Charges[placement.Listed], 0)
-			if byteCount < totalSize {
-				// A worker holds no fraction of a chunk.
-				byteCount -= byteCount % nodeprotocol.GetCopyCharge(worker.Spec(), largestSize)
-			}
-			byOperator[worker.Operator()] += byteCount
+			byOperator[worker.Operator()] += getUsableBytes(worker.Spec(), byteCount)
 			largestBlockSizes[worker.Operator()] = max(largestBlockSizes[worker.Operator()], worker.Spec().GetBlockSize())
 		}
 	}
@@ -66,4 +65,22 @@ func listSpareBytes(view driver.View, restored []catalog.Version) (spareBytes []
 		spareBytes, blockSizes = append(spareBytes, byteCount), append(blockSizes, largestBlockSizes[operator])
 	}
 	return spareBytes, blockSizes
+}
+
+// newSpaceRounder returns a function that gives how much of a worker's byteCount the chunks of these sizes can use. A
+// worker holds no fraction of a chunk, so what the largest leaves counts only as far as smaller ones fill it. It sorts sizes.
+func newSpaceRounder(sizes []int64) func(spec *pb.WorkerSpec, byteCount int64) int64 {
+	slices.Sort(sizes)
+	prefixSums := make([]int64, len(sizes)+1)
+	for index, size := range sizes {
+		prefixSums[index+1] = prefixSums[index] + size
+	}
+	return func(spec *pb.WorkerSpec, byteCount int64) int64 {
+		if byteCount >= prefixSums[len(sizes)] {
+			return byteCount
+		}
+		remainder := byteCount % nodeprotocol.GetCopyCharge(spec, sizes[len(sizes)-1])
+		fittingCount := sort.Search(len(sizes), func(index int) bool { return nodeprotocol.GetCopyCharge(spec, sizes[index]) > remainder })
+		return byteCount - remainder + min(remainder, prefixSums[fittingCount])
+	}
 }
