@@ -14,6 +14,13 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 | the planner's `CheckSettled` | It allows the origin shares of finished downloads, so it would pass one that is never released. |
 | `TestAgreementDoesNotWaitForAPausedWorker` | Its paused worker also ignores probes. |
 | `FuzzVisitMembersAgreesWithTheStandardLibrary` | It maps lone surrogates first, because the standard library has the defect. |
+| `getBaseBounds` of `e2e/history` | `--expect` has a base for each slot, as in the product: more conflicts are valid, and fewer writes. |
+| the simulator's `checkJoin` | With fewer operators than the floor, it requires each of them, and still the floor of copies. |
+| the excuses of `e2e/history` | They name only a chunk's own holders, but an engine query of a chunk in parts is excused by the faults of one whole copy and of as many other workers as it could have waited for. |
+| `TestEngineRequestOutlastsATemporaryLinkFault`, `TestAnswersOfDifferentEnginesAreNotSpliced` | They allow the further requests of a detour and of a failover. |
+| `TestSchedulersAtUnknownAddressesNeedAnAdministratorAndFenceTheFormerOnes`, `TestSecondUpgradeRefusesTheArchiveOfAnAbandonedOne` | They run `recover` before a listing, which now waits for the workers. |
+| `TestLeasesAreRenewedThroughoutAnArchiveOutage` | Its workers restart; their reboot is an expected failure of its own. |
+| `TestRevertedObjectIsHashedBeforeItsPublicationOrElseAfter` | After 5 s, a revert needs only its objects' sizes. |
 | the relay's fixture; the manifest of `e2e/migration_test.go` | An idle interval of an hour; the column `validated_keys`. |
 
 ## As strict, or stricter
@@ -23,6 +30,9 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 - Recoveries: `TestSchedulersAtUnknownAddressesNeedAnAdministratorAndFenceTheFormerOnes`, `TestRestartedWorkersRevealARollbackToEveryRecovery`, `TestRestoredClusterWelcomesOnlyForeignNodesWithoutChunks`, `TestEmptySchedulersDoNotPassForTheLostCluster`, `TestChangeIDKeepsItsMeaningAfterTheLossOfEveryDisk`, `loseSchedulerDisksAndArchive`, `startEmptyMembers`.
 - Upgrades: `requireChainIsPublishedAtomically`, `TestRollingUpgradeFromTheLastRelease`, `TestRollingRestartFailsNoQuery`, `TestDirectoriesAndBackupOfTheReleaseOpenWhole`.
 - Checks and reads: `TestImportCannotTruncateATable`, `TestObjectHasTheFormatOfItsDatasetUnlessItStatesOne`, `TestShortScansGetAProcessorFirst`, `TestRandomFiltersGiveTheRowsOfDuckDB`, `TestOneChangeAnswersEveryFollower`, the list of a publisher's calls, the checkers of `e2e/history`, `e2e/audit` and the simulator.
+- Command version 5: tests that return to v0.4.0 keep one scheduler at that release, and `isConverted` accepts 5. `TestRecordedLogsApplyEveryEffectAndOperation` expects no effect of version 5 in the recording.
+- The fence and recoveries: `TestRecoveryPublishesNoCorrectionWithoutAHolder`, `TestNodesRestartWithoutTheArchive`, `TestRepairsAndDrainsResumeAfterAllWorkersRestartedWithoutTheArchive`, `TestRewindWithinAnOutageOfTheArchiveReusesNoNumber`, `TestRebootAtAnAbandonedArchiveLosesNoChange`, `TestDiskThatNeverKnewTheArchiveKeepsItsLog`, `TestUnmountedDirectoryNeverBecomesTheArchive`, `TestArchiveWithoutAPointerIsRefusedUntilTheLeaderRedirectsIt`, `TestAcceptedRollbackProtectsItsBackupAndRefusesItsBases`, `TestReturningWorkerStopsAClusterThatAWrongArchiveHasStarted`.
+- Formats and gateways: `TestUndoingARestoreReturnsTheFormat`, `TestUndoPublishesNoObjectThatWasOverwrittenWithTheSameSize` (replaces `TestRevertedObjectIsHashedAgain`), `TestQueryOfSeveralChunksOutlastsTheLossOfALaterOnesSpareCopy` and `TestTricklingEnginesEndInATimeout` (both replacements), `TestParsedFiltersOfConcurrentQueriesAreLimited`, `TestRoutingEntryStatesItsFormerKeyFields` (renamed), the tests of an exact snapshot after a recreation.
 - These asserted a defect, and were replaced: `TestRestoreOntoFullDisksKeepsServingUntilThereIsSpace` (by `TestRestoreOntoFullDisksProceedsInSteps` and `TestRestoreThatFitsInNoStepKeepsServingUntilThereIsSpace`), `TestDrainWaitsForASecondOperator`, `TestDrainEndsOnceTheMigrationDoes`, `TestStallBeyondRepairDelaysIsRepeatedOnIdleWorkers`, `TestSchedulerEndsCredentialsByItsOwnClockUntilItHasReachedTwoOthers`, `TestTokenLifetimeCountsFromTheClockOfItsCreator`, and the case "serves half" of the test reads (each by an expected failure, and a test of the rest).
 
 ## Not yet read by another
@@ -42,6 +52,10 @@ At a load average of about 250, `TestHistoryOfPartsKeepsPromises` failed once wi
 
 ## Leads, only read
 
+- After an upgrade, gateways refuse snapshots that precede a recreation under v0.4.0 (seen once). A wrong `--config` could make a copy of a cluster that v0.3.0 created, while its nodes are down. A filter can wait `--queue-timeout` twice.
+- A leader that alone is cut off from the workers takes 6 s for each change (seen once), and its probes may not keep up with 2,000 workers. A proven rollback is only in the leader's memory.
+- On workers limited to 200 kB/s, a scan took 1.7 times as long as with v0.4.0 (one comparison).
+- A reboot during a move back to a former store left no leader, and a loss of disks during an origin's move started a new cluster (each seen once). Ended alerts return while no scheduler leads.
 - A forced fill might delete equal bytes that are held under lost version IDs. That did not repeat: the workers kept the file, and the chunk was served.
 - Chunks of floor 1 kept moving between sites under steady reads (seen once).
 - A recovery counts revoked workers as having left the epoch. Their extended leases could prove a leader that was rewound to before the revocation.
