@@ -12,11 +12,13 @@ A chunk that was visible up to the recovery is not awaited. Its reads fail eithe
 
 **Cost.** A fill returns only after those downloads, and changes and starting gateways wait with it. `chunksched recover` ends the wait.
 
-**Regression**, found by an independent tester (a model) of this fix. A fill waited for whole floors while any download progressed, so one slow worker outlasted the gateways' leases, and queries of intact datasets failed. Once a gateway has reported a snapshot, a fill now has the deadline of a recovery. Otherwise progress extends the wait only for chunks without a copy. The cost: beside a serving gateway, a chunk whose first download is slower is published without a copy. `TestSlowDownloadsOfAFillOutlastNoGatewayLease` and `TestSlowWorkerHoldsNoFillForAReadableChunk` show it.
+**Regression**, found by an independent tester (a model) of this fix. A fill waited for whole floors while any download progressed, so one slow worker outlasted the gateways' leases, and queries of intact datasets failed. A chunk with one copy is now awaited for only a quarter of `grace_window`, which beside a serving gateway includes the wait for holders. `TestFloorsOfAFillOutlastNoGatewayLease` and `TestSlowWorkerHoldsNoFillForAReadableChunk` show it.
+
+**Tried and failed.** The same deadline for a chunk without any copy brought the original bug back on real processes: the gateway listed a chunk without a replica. So a first copy is awaited while it progresses (`TestFillBesideAGatewayWaitsForAFirstCopyWhileItProgresses`), and the leases can end meanwhile (`TestFirstDownloadOfAFillOutlastsNoGatewayLease`, an expected failure). Having both needs leases for the discarded history, which was not tried.
 
 ## What remains, and why
 
-If such a chunk cannot be downloaded, it is published as unavailable: at once if its object is missing or no disk has space, and otherwise after a quarter of `grace_window`, which a fill without a serving gateway counts from the last progress.
+If such a chunk cannot be downloaded, it is published as unavailable: at once if its object is missing or no disk has space, and otherwise after a quarter of `grace_window`, which a fill counts from the last progress.
 
 No rule does better. Take the last message that the former leader needs before a gateway shows a correction, be it the answer to a write of the decision, of a second record, or a worker's confirmation. In one history it arrives, and one gateway shows the correction and is then cut off. In the other it is lost. The archive and all other nodes are equal in both, so a recovery acts alike. If no copy can be had, its first snapshot can:
 

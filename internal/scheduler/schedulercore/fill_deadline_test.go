@@ -7,21 +7,23 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// downloadSlowly reports one more byte of version 1 in every 10 s of duration.
+// downloadSlowly reports one more byte of version 1 in each sixth of duration.
 func (h *harness) downloadSlowly(workers []*scriptedWorker, duration time.Duration) {
-	for written := range int64(duration / (10 * time.Second)) {
+	for written := range int64(6) {
 		for _, worker := range workers {
 			worker.findings.Progress = []*pb.DownloadProgress{{Version: 1, Received: written + 1, Written: written + 1}}
 		}
-		h.runFor(10 * time.Second)
+		h.runFor(duration / 6)
 	}
 }
 
-func TestSlowDownloadsOfAFillOutlastNoGatewayLease(t *testing.T) {
+// startFillBesideAGateway returns once the first snapshot waits for three downloads of version 1. One worker is absent.
+func startFillBesideAGateway(t *testing.T) *harness {
 	h := newHarness(t, 4)
 	h.submitChunk(3, nil)
 	h.completeChunk()
@@ -31,8 +33,27 @@ func TestSlowDownloadsOfAFillOutlastNoGatewayLease(t *testing.T) {
 	h.restartWithCopies(0, 3)
 	h.runFor(20 * time.Second)
 	require.Contains(t, h.getStatus().GetRestoreWaitingReason(), "the download of 1 chunk", "the downloads must overlap the wait for the absent worker")
-	h.downloadSlowly(h.workers, h.machine.State().Settings().GraceWindow/4)
+	return h
+}
+
+func TestFloorsOfAFillOutlastNoGatewayLease(t *testing.T) {
+	h := startFillBesideAGateway(t)
+	h.workers[0].findings.Complete = []uint64{1}
+	h.downloadSlowly(h.workers[1:], h.machine.State().Settings().GraceWindow/4)
 	assert.False(t, h.machine.State().IsRestoring())
+}
+
+func TestFillBesideAGatewayWaitsForAFirstCopyWhileItProgresses(t *testing.T) {
+	h := startFillBesideAGateway(t)
+	h.downloadSlowly(h.workers, h.machine.State().Settings().GraceWindow/2)
+	assert.True(t, h.machine.State().IsRestoring())
+}
+
+func TestFirstDownloadOfAFillOutlastsNoGatewayLease(t *testing.T) {
+	testenv.ExpectFailure(t, "no lease is renewed")
+	h := startFillBesideAGateway(t)
+	h.downloadSlowly(h.workers, h.machine.State().Settings().GraceWindow)
+	require.False(t, h.machine.State().IsRestoring(), "no lease is renewed")
 }
 
 func TestSlowWorkerHoldsNoFillForAReadableChunk(t *testing.T) {

@@ -58,13 +58,13 @@ func hasRoutedFloor(version placement.Version) bool {
 	return version.CountOperators(isRoutedReplica) >= version.Floor()
 }
 
-// mustPreserveLeases reports whether the waits of the recovery, which renews no lease, share one quarter of grace_window.
+// mustPreserveLeases reports whether the waits for holders and floors, in which no lease is renewed, share one quarter of grace_window.
 // After an accepted loss there may be no gateway that serves.
 func (l *leader) mustPreserveLeases() bool {
 	return !l.state.Catalog().IsRecoveringFromLoss() || l.recovery.downloads.hasServingGateway
 }
 
-// getDownloadTimeout applies unless mustPreserveLeases.
+// getDownloadTimeout applies after an accepted loss.
 func (l *leader) getDownloadTimeout() time.Duration {
 	return max(l.settings.GraceWindow/4, l.settings.WitnessLease())
 }
@@ -94,8 +94,8 @@ func (l *leader) findAwaitedDownloads(step *planner.Step) string {
 		d.progressAt = now
 	}
 	d.remainingBytes = remainingBytes
-	if !l.mustPreserveLeases() {
-		// Only chunks without a copy remain after the first deadline.
+	if l.state.Catalog().IsRecoveringFromLoss() {
+		// Only chunks without a copy remain after the first deadline. The leases are for a history that is discarded anyway.
 		deadline = d.progressAt + l.getDownloadTimeout()
 	}
 	// Space becomes free only a retention after the first snapshot, so a download that no worker can take is not awaited.
