@@ -167,6 +167,8 @@ func (s *server) openConsensus(config Config, listenAddress string) error {
 		Recover:           s.recovery.RecoverFromArchive,
 		CheckDisk:         s.recovery.CheckDisk,
 		GetArchiveURL:     s.recovery.GetArchiveURL,
+		GetDiskEvidence:   s.recovery.GetDiskEvidence,
+		OnDiskEvidence:    s.recovery.ObserveDiskEvidence,
 		FoundedHistoryID:  config.foundedHistoryID,
 		ProbeProposer:     func() { s.driver.RunEvent(func(driver.View) {}) },
 		HeartbeatInterval: s.process.GetSettings().HeartbeatInterval,

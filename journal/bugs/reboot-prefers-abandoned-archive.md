@@ -10,6 +10,6 @@
 
 **Fix.** One check, in `recovery/disk_check.go`, precedes both the consent to a seal and the following of one. An archive replaces a disk only if it is the disk's own, the end of its pointers or a copy of it, if both other disks are as new and name it, or after `recover`. Disks that were empty at the seal do not count. An unreadable disk also needs another that is as new. A slow member's verdict is skipped only for a disk that names the same archive.
 
-**Cost.** After a move without a pointer, a disk from before it needs both other disks, or the operator. Three such disks look exactly like three current ones beside an abandoned archive.
+**Cost.** After a move without a pointer, a disk from before it needs [a later disk](outdated-disk-blocks-two-schedulers.md), or the operator. Three such disks look exactly like three current ones beside an abandoned archive.
 
 **Tests.** `TestRebootAtAnAbandonedArchiveLosesNoChange`, `TestDiskFromBeforeAMovePreventsNoRecovery`, `TestDiskFollowsNoSealOfEmptyDisksInAnotherArchive`, `TestUnreadableDiskNeedsAnotherThatIsAsNew`.

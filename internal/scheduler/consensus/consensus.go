@@ -145,6 +145,10 @@ type Config struct {
 	CheckDisk func(ctx context.Context, recovery *Recovery) error
 	// GetArchiveURL is optional, and must not block. It returns the archive that this disk names, or "".
 	GetArchiveURL func() string
+	// GetDiskEvidence is optional, and must not block. It returns nil unless CheckDisk refuses a seal that lacks records of this disk.
+	// Members of a later epoch pass the result to OnDiskEvidence, which is optional too.
+	GetDiskEvidence func() *DiskEvidence
+	OnDiskEvidence  func(DiskEvidence)
 	// FoundedHistoryID is that of the SealedError that stopped the previous Node, if any.
 	FoundedHistoryID string
 	// Dial returns a connection to address on which the named peer is

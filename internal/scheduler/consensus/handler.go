@@ -26,6 +26,8 @@ type greeting struct {
 	HistoryID string   `json:"history_id"`
 	// ArchiveURL is the result of Config.GetArchiveURL.
 	ArchiveURL string `json:"archive_url,omitempty"`
+	// DiskEvidence is the result of Config.GetDiskEvidence.
+	DiskEvidence *DiskEvidence `json:"disk_evidence,omitempty"`
 	// CommandVersion is zero from a release that announces none.
 	CommandVersion uint32      `json:"command_version"`
 	Incarnation    incarnation `json:"incarnation"`
@@ -77,7 +79,13 @@ func (n *Node) checkGreeting(sender *peer, hello *greeting) error {
 		return fmt.Errorf("scheduler %q has the members %v, but %q has %v", sender.name, hello.Members, n.config.Name, n.members)
 	}
 	sender.greeting.Store(hello)
+	if hello.DiskEvidence != nil && n.config.OnDiskEvidence != nil && getHistoryEpoch(hello.HistoryID) < getHistoryEpoch(n.applier.getHistoryID()) {
+		n.config.OnDiskEvidence(*hello.DiskEvidence)
+	}
 	if own := n.applier.getHistoryID(); own != "" && hello.HistoryID != "" && own != hello.HistoryID {
+		if problem := loadString(&n.archive.readProblem); problem != "" && n.isSuperseded(hello.HistoryID) {
+			return fmt.Errorf("%q cannot join the epoch of %q: %s", n.config.Name, sender.name, problem)
+		}
 		if getHistoryEpoch(own) != getHistoryEpoch(hello.HistoryID) {
 			return fmt.Errorf("%q and %q are in different epochs, until both have read the archive's last seal", sender.name, n.config.Name)
 		}
@@ -91,6 +99,7 @@ func (n *Node) buildRequest(ctx context.Context, address, path string) (*http.Re
 	hello, err := json.Marshal(greeting{
 		Members: n.members, Address: n.config.AdvertiseAddress, HistoryID: n.applier.getHistoryID(), ArchiveURL: n.getArchiveURL(),
 		CommandVersion: n.config.CommandVersion, Incarnation: n.recovery.getIncarnation(), Awaited: n.recovery.getAwaitedPosition(),
+		DiskEvidence: n.getDiskEvidence(),
 	})
 	if err != nil {
 		return nil, err

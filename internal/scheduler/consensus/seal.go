@@ -30,6 +30,12 @@ type Seal struct {
 	URL, HeadID string
 }
 
+// DiskEvidence is the last snapshot number and archived sequence of a disk that refuses a seal.
+type DiskEvidence struct {
+	Number   uint64 `json:"number"`
+	Sequence uint64 `json:"sequence"`
+}
+
 // SealedError stops a node whose history is superseded. The next Open sets its log aside.
 type SealedError struct {
 	HistoryID string
@@ -59,6 +65,8 @@ type Recovery struct {
 	IsFounder bool
 	// NewerDiskURLs has the result of Config.GetArchiveURL for each other member whose disk is at least as new as this one.
 	NewerDiskURLs []string
+	// SuccessorDiskURLs has those of NewerDiskURLs whose disk has a later epoch, or a later position in this node's history.
+	SuccessorDiskURLs []string
 	// HasNewestLog means that no reachable member's log ends after this node's.
 	HasNewestLog bool
 }
@@ -131,7 +139,8 @@ func (n *Node) Recover(ctx context.Context, seal func(context.Context, *Recovery
 }
 
 func (n *Node) newRecoveryInput(statuses []*nodeStatus) *Recovery {
-	recovery := &Recovery{node: n, Addresses: map[string]string{}, NewerDiskURLs: n.listNewerDiskURLs(), HasNewestLog: true}
+	recovery := &Recovery{node: n, Addresses: map[string]string{}, HasNewestLog: true}
+	recovery.NewerDiskURLs, recovery.SuccessorDiskURLs = n.listNewerDiskURLs()
 	for _, status := range statuses {
 		recovery.HasNewestLog = recovery.HasNewestLog && !n.store.getLastPosition().isBefore(status.Last)
 		recovery.Addresses[status.Name], recovery.FounderIDs = status.Address, append(recovery.FounderIDs, status.ProcessID)
@@ -140,16 +149,18 @@ func (n *Node) newRecoveryInput(statuses []*nodeStatus) *Recovery {
 	return recovery
 }
 
-func (n *Node) listNewerDiskURLs() (urls []string) {
+func (n *Node) listNewerDiskURLs() (urls, successorURLs []string) {
 	last, epoch := n.store.getLastPosition(), getHistoryEpoch(n.applier.getHistoryID())
 	for _, p := range n.peers {
 		if hello := p.greeting.Load(); hello != nil && getHistoryEpoch(hello.HistoryID) > epoch {
-			urls = append(urls, hello.ArchiveURL)
+			urls, successorURLs = append(urls, hello.ArchiveURL), append(successorURLs, hello.ArchiveURL)
 		} else if status := p.getStatus(); status != nil && status.State != StateDiskFailed && !status.Last.isBefore(last) {
-			urls = append(urls, status.ArchiveURL)
+			if urls = append(urls, status.ArchiveURL); last.isBefore(status.Last) && status.HistoryID == n.applier.getHistoryID() {
+				successorURLs = append(successorURLs, status.ArchiveURL)
+			}
 		}
 	}
-	return urls
+	return urls, successorURLs
 }
 
 func (n *Node) getArchiveURL() string {
@@ -157,6 +168,13 @@ func (n *Node) getArchiveURL() string {
 		return ""
 	}
 	return n.config.GetArchiveURL()
+}
+
+func (n *Node) getDiskEvidence() *DiskEvidence {
+	if n.config.GetDiskEvidence == nil {
+		return nil
+	}
+	return n.config.GetDiskEvidence()
 }
 
 // listWorkingMembers returns this node and the peers that answered their last poll, unless their disks have failed.

@@ -9,7 +9,9 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archiver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
@@ -17,8 +19,10 @@ import (
 // histories, so a disk that does not contain the archive is replaced only if one of these holds:
 //
 //   - the archive continues the one that the disk names;
-//   - both other disks are at least as new, and name the archive;
+//   - a later disk names the archive, or both others do and are at least as new;
 //   - an administrator has authorized the recovery.
+//
+// Even then, a seal replaces no disk that has acknowledged records which it lacks, until that loss is accepted.
 
 // peerCount is the number of the other schedulers.
 const peerCount = 2
@@ -29,9 +33,14 @@ func (m *Manager) CheckDisk(ctx context.Context, recovery *consensus.Recovery) e
 	if err != nil || recovery.IsCopy {
 		return err
 	}
-	// These seals need no replay.
-	if recovery.IsSuperseded(head.History) && (m.isURLOf(m.GetArchiveURL(), found) || recovery.IsFounder && decodeSealPayload(head).IsAuthorized) {
-		return nil
+	if recovery.IsSuperseded(head.History) {
+		// These seals need no replay.
+		if recovery.IsFounder && (decodeSealPayload(head).IsAuthorized || m.hasConsented.Load() && m.isURLOf(m.GetArchiveURL(), found)) {
+			return nil
+		}
+		if refusal := m.refusedSeal.Load(); refusal != nil && refusal.historyID == head.History {
+			return refusal.err
+		}
 	}
 	_, _, err = m.loadDiskState(ctx, recovery, found, head)
 	return err
@@ -39,11 +48,23 @@ func (m *Manager) CheckDisk(ctx context.Context, recovery *consensus.Recovery) e
 
 // loadDiskState returns the state of this disk, or the reason to use the archive alone. After err, the archive must not replace the disk.
 func (m *Manager) loadDiskState(ctx context.Context, recovery *consensus.Recovery, found *archive.Archive, head *archive.Head) (state *placement.State, unusableReason, err error) {
+	isSuperseded := recovery.IsSuperseded(head.History)
+	if !isSuperseded {
+		defer func() { m.hasConsented.Store(err == nil) }()
+	}
 	state, unusableReason = replayDisk(recovery)
 	if errors.Is(unusableReason, errEmptyDisk) {
 		return nil, unusableReason, nil
 	}
-	disk := diskPosition{archiveURL: m.GetArchiveURL(), isSuperseded: recovery.IsSuperseded(head.History)}
+	if isSuperseded && unusableReason == nil {
+		if err := m.checkSealHasRecords(ctx, found, head, state); err != nil {
+			return nil, nil, err
+		}
+	}
+	if isSuperseded && m.isURLOf(m.GetArchiveURL(), found) {
+		return nil, archive.ErrFenced, nil
+	}
+	disk := diskPosition{archiveURL: m.GetArchiveURL(), isSuperseded: isSuperseded}
 	disk.isUnreadable = unusableReason != nil && !errors.Is(unusableReason, errUnconvertedDisk)
 	if unusableReason == nil {
 		disk.archiveURL, disk.sequence = state.Catalog().ArchiveURL(), state.ArchivedSequence()
@@ -59,6 +80,58 @@ func (m *Manager) loadDiskState(ctx context.Context, recovery *consensus.Recover
 	return nil, unusableReason, m.checkDiskIsReplaceable(ctx, recovery, found, head, disk, unusableReason)
 }
 
+// sealRefusal is a result of checkSealHasRecords, which only another seal can change.
+type sealRefusal struct {
+	historyID string
+	evidence  consensus.DiskEvidence
+	err       error
+}
+
+// GetDiskEvidence implements consensus.Config.GetDiskEvidence.
+func (m *Manager) GetDiskEvidence() *consensus.DiskEvidence {
+	if refusal := m.refusedSeal.Load(); refusal != nil {
+		return &refusal.evidence
+	}
+	return nil
+}
+
+// ObserveDiskEvidence implements consensus.Config.OnDiskEvidence. A leader then stops, as for a worker's proof of a rollback.
+func (m *Manager) ObserveDiskEvidence(evidence consensus.DiskEvidence) {
+	m.driver.RunEvent(func(view driver.View) { view.Core.ObserveDiskSequence(evidence.Number, evidence.Sequence) })
+}
+
+// checkSealHasRecords fails if a recovery in found has ended the epoch of disk before its archived sequence, and no accepted loss has followed.
+func (m *Manager) checkSealHasRecords(ctx context.Context, found *archive.Archive, head *archive.Head, disk *placement.State) error {
+	if disk.ClusterID() != head.ClusterId {
+		// A backup or a copy has replaced the cluster.
+		return nil
+	}
+	archived, head, err := loadCatalog(ctx, found)
+	if err != nil {
+		return err
+	}
+	number := disk.Catalog().LastNumber()
+	if losses := archived.LostHistories(); len(losses) > 0 && number < losses[len(losses)-1].GetNextNumber() {
+		return nil
+	}
+	// Below command version 5, a catalog has the end of an epoch only until the recovery ends.
+	exceedsRecovery := archived.RecoveredSequence() != 0 && disk.AnnouncedSequence() > archived.RecoveredSequence()
+	if !exceedsRecovery && archived.FindRollback(number, disk.ArchivedSequence()) == 0 {
+		return nil
+	}
+	err = fmt.Errorf("the data directory of %s has acknowledged changes, up to sequence %d of epoch %d, and may be newer than the archive %s, which was sealed without them: "+
+		"to keep them, stop all schedulers, empty the other two data directories, and return to the current archive, or else remove the sealed one, choose another --archive and vouch for this directory; "+
+		"to accept the loss, run 'chunksched recover' if 'chunksched status' asks for it, and otherwise empty this directory",
+		m.process.Name, disk.ArchivedSequence(), disk.Catalog().Epoch(), found.URL())
+	m.refusedSeal.Store(&sealRefusal{historyID: head.History, evidence: consensus.DiskEvidence{Number: number, Sequence: disk.AnnouncedSequence()}, err: err})
+	return err
+}
+
+// isSealFromEmptyDisk returns sealPayload.IsFromEmptyDisk for the seal that follows head, and stores sealed.
+func (m *Manager) isSealFromEmptyDisk(recovery *consensus.Recovery, head *archive.Head, sealed *catalog.Catalog) bool {
+	return m.GetArchiveURL() == "" || decodeSealPayload(head).IsFromEmptyDisk && len(recovery.FounderIDs) <= peerCount && !sealed.IsEpochFromBackup()
+}
+
 // diskPosition is what is known of a disk that does not contain the archive. Its fields may be zero.
 type diskPosition struct {
 	archiveURL string
@@ -70,7 +143,10 @@ type diskPosition struct {
 }
 
 func (m *Manager) checkDiskIsReplaceable(ctx context.Context, recovery *consensus.Recovery, found *archive.Archive, head *archive.Head, disk diskPosition, cause error) error {
-	newerCount := len(slices.DeleteFunc(slices.Clone(recovery.NewerDiskURLs), func(url string) bool { return !m.isURLOf(url, found) }))
+	isOtherURL := func(url string) bool { return !m.isURLOf(url, found) }
+	newerCount := len(slices.DeleteFunc(slices.Clone(recovery.NewerDiskURLs), isOtherURL))
+	// A disk that names no archive may be from an upgrade that was undone, whose log positions the other branch has used too.
+	hasSuccessor := disk.archiveURL != "" && len(slices.DeleteFunc(slices.Clone(recovery.SuccessorDiskURLs), isOtherURL)) > 0 && disk.sequence <= head.LastSequence
 	isSealed, acceptance := disk.isSuperseded, "run 'chunksched recover'"
 	if isSealed {
 		// An authorization ends with the first member that follows the seal, so it cannot cover all of them.
@@ -79,7 +155,7 @@ func (m *Manager) checkDiskIsReplaceable(ctx context.Context, recovery *consensu
 	switch {
 	case recovery.IsAuthorized && !isSealed:
 		return nil
-	case newerCount == peerCount && (!isSealed || !decodeSealPayload(head).IsFromEmptyDisk):
+	case (hasSuccessor || newerCount == peerCount) && (!isSealed || !decodeSealPayload(head).IsFromEmptyDisk):
 		return nil
 	case disk.isUnreadable && !isSealed && newerCount == 0:
 		// Only this disk may know that the archive was rolled back.

@@ -40,6 +40,10 @@ type Manager struct {
 	conflictFailure atomic.Pointer[error]
 	// reference is the last archiveReference that was read or written, or nil.
 	reference atomic.Pointer[archiveReference]
+	// hasConsented means that the last comparison of this disk with an archive without a later seal has passed.
+	hasConsented atomic.Bool
+	// refusedSeal is the last seal that lacks records of this disk, or nil.
+	refusedSeal atomic.Pointer[sealRefusal]
 	// isMoveComplete is the result of hasCompletedMove, once that is true.
 	isMoveComplete atomic.Bool
 	// restoreSlots bounds the number of further catalogs in memory.

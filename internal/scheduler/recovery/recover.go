@@ -39,6 +39,7 @@ type sealPayload struct {
 	// IsAuthorized means that an administrator has accepted the replacement of the founders' disks.
 	IsAuthorized bool `json:"is_authorized,omitempty"`
 	// IsFromEmptyDisk means that the nominee's disk named no archive, so that only the configuration has selected this one.
+	// Later seals repeat it until all members are founders, or a loss is accepted.
 	IsFromEmptyDisk bool `json:"is_from_empty_disk,omitempty"`
 }
 
@@ -141,7 +142,7 @@ func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog
 // sealArchive makes state the archive's content. The state is stored first, so that a failing disk uses up no epoch.
 func (m *Manager) sealArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, state *placement.State, payload sealPayload) (err error) {
 	seal := archive.Seal{Epoch: state.Catalog().Epoch(), ClusterID: state.ClusterID(), Schedulers: m.process.GetSchedulerAddresses()}
-	payload.IsAuthorized, payload.IsFromEmptyDisk = recovery.IsAuthorized || recovery.IsCopy, m.GetArchiveURL() == ""
+	payload.IsAuthorized, payload.IsFromEmptyDisk = recovery.IsAuthorized || recovery.IsCopy, m.isSealFromEmptyDisk(recovery, head, state.Catalog())
 	if payload.FounderIDs = recovery.FounderIDs; state.ClusterID() == head.ClusterId {
 		maps.Copy(seal.Schedulers, head.Schedulers)
 		payload.ReplacedClusterID = decodeSealPayload(head).ReplacedClusterID
