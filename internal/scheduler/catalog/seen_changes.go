@@ -53,12 +53,12 @@ func (r *resolver) selectSeenChanges(requested contents) error {
 }
 
 // NeedsBase returns pb.Change.NeedsBase. A repair leaves the stamp of the version that it replaces,
-// and a deletion those of empty keys that were decided after its base.
+// and any change those of unaltered keys that were decided after its base.
 func (c *Catalog) NeedsBase(status *pb.Change) bool {
 	if status.GetState() != pb.ChangeState_CHANGE_STATE_VISIBLE {
 		return false
 	}
-	if entry, _ := c.history.findEntry(status.GetId()); status.GetAddedCount() == 0 && len(status.GetRanges()) > 0 && entry.decodeStampedKeys().GetIsPartial() {
+	if entry, _ := c.history.findEntry(status.GetId()); len(status.GetRanges()) > 0 && entry.decodeStampedKeys().GetIsPartial() {
 		return true
 	}
 	stored, _ := c.getStoredChange(status.GetId())

@@ -86,3 +86,13 @@ func TestMergeOfDeletedRangesKeepsTheChangeAboveTheWrittenKeys(t *testing.T) {
 	_, err := f.submitRequest(request)
 	require.NoError(t, err)
 }
+
+func TestReplacementThatKeepsANewerStampNeedsABase(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	assert.False(t, f.NeedsBase(f.publishRequest(newAddition(newChunk("A", 0, 10)))))
+	outdated := newDeletion(0, 100)
+	outdated.Add, outdated.BasedOn = []*pb.ChunkSpec{newChunk("B", 0, 10)}, new(f.number)
+	f.publishRequest(newDeletion(10, 100))
+	assert.True(t, f.NeedsBase(f.completeChange(f.mustSubmit(outdated).GetId())))
+}
