@@ -238,7 +238,8 @@ func (c *Client) retryGateway(ctx context.Context, query Query, consumeAnswer fu
 		response := c.requestRows(ctx, index, strictQuery, timeout)
 		if query.AllowStale && response.needsAllowStale {
 			// A gateway of v0.3.0 refuses the parameter.
-			if second := c.requestRows(ctx, index, query, timeout); second.answer != nil || second.isStale {
+			second := c.requestRows(ctx, index, query, timeout)
+			if failure, _ := errors.AsType[transientError](second.err); second.answer != nil || second.isStale || failure.timedOut {
 				response = second
 			}
 		}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
 func TestStaleGatewayBehindALoadBalancerIsRetried(t *testing.T) {
@@ -48,6 +50,24 @@ func TestAllowStaleFollowsTheRefusalOfAnotherGatewayBehindALoadBalancer(t *testi
 		}
 	})
 	client.config.AttemptTimeout, client.config.RetryTimeout = time.Minute, time.Nanosecond
+	_, snapshot, err := client.ReadRows(t.Context(), Query{AllowStale: true})
+	require.NoError(t, err)
+	assert.EqualValues(t, 5, snapshot)
+}
+
+func TestTimeoutOfARequestWithAllowStaleIsDoubled(t *testing.T) {
+	t.Parallel()
+	const attemptTimeout = 100 * time.Millisecond
+	client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
+		if !request.URL.Query().Has("allow_stale") {
+			response.Header().Set("Chunksched-Snapshot", "5")
+			response.Header().Set("Chunksched-Stale", "true")
+			http.Error(response, `{"code":"stale_snapshot","detail":"set allow_stale=true"}`, http.StatusServiceUnavailable)
+		} else if ctxtime.Sleep(request.Context(), 10*attemptTimeout) {
+			serveStaleRows(response, request)
+		}
+	})
+	client.config.AttemptTimeout, client.config.RetryTimeout = attemptTimeout, 20*time.Second
 	_, snapshot, err := client.ReadRows(t.Context(), Query{AllowStale: true})
 	require.NoError(t, err)
 	assert.EqualValues(t, 5, snapshot)
