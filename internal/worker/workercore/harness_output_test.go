@@ -96,7 +96,7 @@ func (h *harness) Fetch(request FetchRequest) {
 	case faultHang:
 		fetch.hangs = true
 	case FaultNone:
-		h.scheduleEvent(h.roundTrip, func() { h.deliverPiece(fetch) })
+		h.scheduleEvent(h.roundTrip+h.responseDelays[fetch.Version], func() { h.deliverPiece(fetch) })
 	default:
 		h.scheduleEvent(h.roundTrip, func() {
 			h.finishFetch(fetch, FetchResult{Rejected: true, Fault: fault, Message: "injected fault", PeerID: request.Peer.GetId()})
@@ -130,7 +130,7 @@ func (h *harness) deliverPiece(fetch *testFetch) {
 			h.checkArrivals()
 		}
 		if fetch.received == fetch.Length {
-			h.finishFetch(fetch, FetchResult{ResponseDelay: h.roundTrip})
+			h.finishFetch(fetch, FetchResult{ResponseDelay: h.roundTrip + h.responseDelays[fetch.Version]})
 			return
 		}
 		h.core.RangeProgressed(fetch.Version, fetch.Offset, fetch.received, h.now)

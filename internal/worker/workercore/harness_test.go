@@ -78,6 +78,8 @@ type harness struct {
 	completedAt   map[uint64]time.Duration
 
 	roundTrip, verifyTime, deleteTime time.Duration
+	// responseDelays adds to roundTrip for the ranges of a version.
+	responseDelays map[uint64]time.Duration
 	// limitChangedAt is the time of the last change of the cycle or the budget.
 	limitChangedAt time.Duration
 	// linkRate is in bytes per second; zero is unlimited.

@@ -34,6 +34,8 @@ func (c *Core) startCountedRanges(d, oldest *download, reserved int64, now time.
 	byteCount := d.countUnrequestedBytes()
 	c.startRanges(d, reserved, now)
 	byteCount -= d.countUnrequestedBytes()
+	// A byte occupies the budget from its request until a cycle after its arrival, so that of a distant source counts more.
+	byteCount += int64(float64(byteCount) * float64(c.getDelays(d).lowestResponse) / float64(c.settings.Cycle))
 	if d == oldest {
 		c.overtakingBytes = max(c.overtakingBytes-byteCount, 0)
 	} else if oldest != nil && compareDownloads(d, oldest) < 0 {

@@ -42,3 +42,22 @@ func TestShortTransfersLeaveHalfOfTheBudgetToAnOlderDownload(t *testing.T) {
 		})
 	}
 }
+
+func TestDistantDownloadLeavesHalfOfTheBudgetToShortTransfers(t *testing.T) {
+	const cycleCount = 200
+	h := startIdleWorker(t)
+	cycleBudget, cycle := int64(h.getCycleBudget()), h.settings.Cycle
+	h.responseDelays = map[uint64]time.Duration{1: 3 * cycle}
+	long := newOrder(1, cycleCount*cycleBudget/2, reasonChange)
+	long.Chunk.Url = "https://distant.example/long"
+	h.assignOrder(1, long)
+	// Three short transfers are always queued.
+	version, end := uint64(2), h.now+cycleCount*cycle
+	for ; h.now < end; version++ {
+		h.assignOrder(version, newOrder(version, cycleBudget/4, reasonChange))
+		h.advanceUntil(func() bool { return version < 4 || h.completedAt[version-2] != 0 })
+	}
+	require.Zero(t, h.completedAt[1])
+	assert.Greater(t, float64(version)/4/cycleCount, 0.35, "the short transfers' share of the budget")
+	assert.Greater(t, h.files[1].length, cycleCount*cycleBudget/16)
+}
