@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -64,4 +65,73 @@ func TestSilentScanLastsWhileItsGatewayIsHealthy(t *testing.T) {
 			assert.Equal(t, sortedRows, string(rows))
 		})
 	}
+}
+
+func TestSilentScanEndsIfOnlyOtherGatewaysAreHealthy(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		instance       string
+		sendsHeader    bool
+		attemptTimeout time.Duration
+	}{
+		"known instance":    {"hanging", true, 100 * time.Millisecond},
+		"gateway of v0.4.0": {"", true, 10 * time.Millisecond},
+		"before the header": {"", false, 10 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == "/healthz" {
+					response.Header().Set("Chunksched-Instance", "other")
+					return
+				}
+				response.Header().Set("Chunksched-Snapshot", "5")
+				response.Header().Set("Chunksched-Instance", testCase.instance)
+				if testCase.sendsHeader {
+					_ = http.NewResponseController(response).Flush()
+				}
+				<-request.Context().Done()
+			})
+			client.config.AttemptTimeout, client.config.RetryTimeout = testCase.attemptTimeout, 3*testCase.attemptTimeout
+			// With a known instance, this precedes the limit on any silence.
+			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
+			defer cancel()
+			answer, err := client.QueryRows(ctx, Query{Dataset: "blocks", Where: []string{"key:1"}})
+			if err == nil {
+				defer answer.Close()
+				_, err = io.ReadAll(answer)
+			}
+			require.Error(t, err)
+			assert.NoError(t, ctx.Err())
+		})
+	}
+}
+
+func TestSilentScanLastsWhileItsGatewayAnswersSomeHealthChecks(t *testing.T) {
+	t.Parallel()
+	var checkCount atomic.Int64
+	client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Chunksched-Instance", "scanning")
+		if request.URL.Path == "/healthz" {
+			if checkCount.Add(1)%40 != 0 {
+				response.Header().Set("Chunksched-Instance", "other")
+			}
+			return
+		}
+		response.Header().Set("Chunksched-Snapshot", "5")
+		_ = http.NewResponseController(response).Flush()
+		for checkCount.Load() < 130 {
+			if !ctxtime.Sleep(request.Context(), 10*time.Millisecond) {
+				return
+			}
+		}
+		_, _ = io.WriteString(response, sortedRows)
+	})
+	client.config.AttemptTimeout = 300 * time.Millisecond
+	answer, err := client.QueryRows(t.Context(), Query{Dataset: "blocks", Where: []string{"key:1"}})
+	require.NoError(t, err)
+	defer answer.Close()
+	rows, err := io.ReadAll(answer)
+	require.NoError(t, err)
+	assert.Equal(t, sortedRows, string(rows))
 }

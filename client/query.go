@@ -304,7 +304,8 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 		stallTimeout := headerTimer.getFactor() * stallTimeoutFactor * c.config.AttemptTimeout
 		result.answer = &Answer{Snapshot: snapshot, Stale: result.isStale, body: response.Body, cancel: cancel, stallTimeout: stallTimeout}
 		if headerTimer.isScan.Load() {
-			result.answer.waitForFailure = func(isSettled *atomic.Bool) { c.waitForGatewayFailure(ctx, gatewayIndex, isSettled) }
+			instance := response.Header.Get(instanceHeader)
+			result.answer.waitForFailure = func(isSettled *atomic.Bool) { c.waitForGatewayFailure(ctx, gatewayIndex, instance, isSettled) }
 		}
 		result.answer.needsEndMarker = response.Header.Get(endMarkerHeader) == "true"
 		return result

@@ -24,6 +24,8 @@ const (
 	newestSnapshotHeader = "Chunksched-Newest-Snapshot"
 	// endMarkerHeader is also a request header.
 	endMarkerHeader = "Chunksched-End-Marker"
+	// instanceHeader lets a client behind a load balancer tell whether the gateway of its scan has answered /healthz.
+	instanceHeader = "Chunksched-Instance"
 )
 
 // Shared header values, which save an allocation for each answer.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/rand"
 	"net/http"
 	"runtime"
 	"strings"
@@ -97,7 +98,13 @@ func (s *server) buildHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		newProblem(codeUnknownRoute, "unknown path %.200q: expected one of %s", request.URL.Path, strings.Join(patterns, ", ")).write(writer)
 	})
-	return s.limitRequests(mux)
+	instance := []string{rand.Text()}
+	return s.limitRequests(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/healthz" || request.Header[endMarkerHeader] != nil {
+			writer.Header()[instanceHeader] = instance
+		}
+		mux.ServeHTTP(writer, request)
+	}))
 }
 
 func listAllowedMethods(method string) string {
