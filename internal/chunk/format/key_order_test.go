@@ -44,3 +44,19 @@ func TestKeysWithBothSignBitsAreValidatedByTheirValues(t *testing.T) {
 		require.ErrorContains(t, err, "outside the chunk's range", name)
 	}
 }
+
+func TestDecimalKeysAroundZeroInAnUnknownEncodingAreValidatedByTheirStatistics(t *testing.T) {
+	type row struct {
+		Key [9]byte `parquet:"key,decimal(0:20),delta"`
+	}
+	file := formattest.EditFooter(t, formattest.EncodeParquet(t, []row{{[9]byte{8: 1}}, {[9]byte{8: 2}}}), func(_ []byte, footer *metadata.FileMetaData) {
+		require.Contains(t, footer.RowGroups[0].Columns[0].MetaData.Encoding, metadata.DeltaByteArray)
+	})
+	validator := format.NewValidator(&pb.ChunkSpec{Start: -10, End: 10, Format: format.Parquet}, "")
+	_, err := io.WriteString(validator, file)
+	require.NoError(t, err)
+	_, err = validator.Finish(strings.NewReader(file))
+	require.NoError(t, err)
+	_, err = format.ValidateParquet(openText(file), &pb.ChunkSpec{Start: -10, End: 2}, "")
+	require.ErrorContains(t, err, "outside the chunk's range")
+}

@@ -49,6 +49,8 @@ type keyColumnExtent struct {
 	metadata   ColumnMetadata
 	groupIndex int
 	rowCount   int64
+	// hasBounds means that the statistics are complete, and only their order is in doubt.
+	hasBounds bool
 }
 
 // ValidateParquet checks a file against the range of chunk. It reads the footer, and the
@@ -92,9 +94,9 @@ func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 		if defect := keys.checkStatistics(&column.Statistics); defect != nil {
 			return summary, keys.newGroupError(groupIndex, defect)
 		}
-		if !keys.coversEveryKey(&column.Statistics) || keys.mayHaveBothSignBits() {
+		if hasBounds := keys.coversEveryKey(&column.Statistics); !hasBounds || keys.mayHaveBothSignBits() {
 			column.Statistics = columnStatistics{}
-			uncovered = append(uncovered, keyColumnExtent{column, groupIndex, group.NumRows})
+			uncovered = append(uncovered, keyColumnExtent{column, groupIndex, group.NumRows, hasBounds})
 		}
 	}
 	if len(uncovered) > 0 {
@@ -105,7 +107,9 @@ func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 	}
 	for _, extent := range uncovered {
 		defect, err := keys.findDefectInPages(&extent.metadata, extent.rowCount)
-		if defect != nil {
+		// As in findDefectInStatistics, only the statistics remain beyond the limits and encodings of findDefectInPages.
+		_, isOutside := errors.AsType[*keyRangeError](defect)
+		if defect != nil && (!extent.hasBounds || isOutside || errors.Is(defect, errNullKeys)) {
 			err = keys.newGroupError(extent.groupIndex, defect)
 		}
 		if err != nil {
