@@ -168,3 +168,13 @@ func (n SchemaNode) GetAnnotation() string {
 	}
 	return convertedTypeNames[n.ConvertedType.V]
 }
+
+// HasInt128 reports whether a column has an integer of 128 bits, which v0.4.0 has hashed as plain bytes.
+func (s Schema) HasInt128() bool {
+	for _, columnType := range s {
+		if int128TypePattern.MatchString(columnType) {
+			return true
+		}
+	}
+	return false
+}

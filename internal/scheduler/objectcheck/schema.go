@@ -65,7 +65,10 @@ func newSchemaError(reference schedulercore.Reference, difference string) error 
 
 // compareSchemas applies the rule of catalog.SchemaReferences. It reads no reference whose stored hash is hash.
 func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash uint64, check *schedulercore.TableCheck) error {
-	hasHash := func(reference schedulercore.Reference) bool { return reference.SchemaHash == hash }
+	hasHash := func(reference schedulercore.Reference) bool {
+		// Without its object, only the hash of v0.4.0 may describe a reference.
+		return reference.SchemaHash == hash || reference.HasWrongObject && schema.HasInt128() && reference.SchemaHash == schema.ComputeHashWithoutDurations()
+	}
 	references := slices.Concat(check.RemovedSchemas, check.NeighborSchemas)
 	isMatched := slices.ContainsFunc(references, hasHash)
 	var readErr, differenceErr error
