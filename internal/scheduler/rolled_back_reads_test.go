@@ -10,16 +10,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/worker"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-// The bug is open; see journal/bugs/rolled-back-archive-answers-reads.md.
 func TestRolledBackArchiveShowsNoChangeBeforeTheWorkersReport(t *testing.T) {
-	testenv.ExpectFailure(t, "the revoked publisher has read the change|the cancelled change is shown as pending")
 	c := startCluster(t)
 	m := c.members[0]
 	_, err := m.admin.CreateDataset(t.Context(), &pb.CreateDatasetRequest{Dataset: &pb.Dataset{Name: "blocks", Replicas: 2}})
@@ -70,4 +67,10 @@ func TestRolledBackArchiveShowsNoChangeBeforeTheWorkersReport(t *testing.T) {
 	// A refusal is correct too.
 	response, _ := leader.admin.GetChange(t.Context(), request)
 	assert.NotEqual(t, pb.ChangeState_CHANGE_STATE_PENDING, response.GetChange().GetState(), "the cancelled change is shown as pending")
+
+	publisher := api.NewSchedulerServiceClient(c.connect(credentials, leader))
+	_, err = publisher.ExplainChunk(t.Context(), &pb.ExplainChunkRequest{Dataset: "blocks"})
+	assert.ErrorContains(t, err, "the recovery has not yet heard the nodes", "ExplainChunk")
+	_, err = publisher.GetChunkURL(t.Context(), &pb.GetChunkURLRequest{Version: 1})
+	assert.ErrorContains(t, err, "the recovery has not yet heard the nodes", "GetChunkURL")
 }

@@ -6,10 +6,8 @@
 
 **Cause.** Only writes waited until the recovery had heard the nodes, and `config get` and `change list` needed no proof at all.
 
-**Fix.** These reads, and the answer that a change does not exist, wait for the same evidence. `status`, `node list` and the status of an existing change do not: the first two must describe the fault, and `--wait` must outlast a recovery.
+**Fix.** These reads, and the answer that a change does not exist, wait for the same evidence. `change status`, `chunk explain` and `GetChunkURL`, which a later test caught answering that publisher, wait for the nodes too, but need no proof. `--wait` retries their error, so it outlasts a recovery. `status` and `node list` do not wait, because they must describe the fault, and only administrators can call them.
 
-**Cost.** `config get` and `change list` need a read of the archive or the workers' votes. All wait three heartbeat intervals longer after a recovery, and fail while it lacks a majority of the workers.
+**Cost.** `config get` and `change list` need a read of the archive or the workers' votes. All wait three heartbeat intervals longer after a recovery, and fail while it lacks a majority of the workers. Meanwhile `--wait` shows no progress, and only `status` names the reason.
 
-**Open.** Until a worker reports, `change status` shows a cancelled change as pending, also to a publisher whose revocation the archive lacks. By the code, `chunk explain` and `GetChunkURL` do not wait either; no test shows that. `status` and `node list` break no promise, because only administrators can call them, and they must describe a waiting recovery.
-
-**Tests.** `TestHistoryOfOperatorProceduresKeepsPromises`. `TestRolledBackArchiveShowsNoChangeBeforeTheWorkersReport` is expected to fail.
+**Tests.** `TestHistoryOfOperatorProceduresKeepsPromises`, `TestRolledBackArchiveShowsNoChangeBeforeTheWorkersReport`.

@@ -133,6 +133,10 @@ func (s *apiService) watchChange(ctx context.Context, request *pb.GetChangeReque
 	defer cancel()
 	var progress <-chan struct{}
 	read := func(view driver.View) (*pb.Change, error) {
+		// A rolled-back archive may lack the change's outcome, or the caller's revocation. Client.Wait retries this error.
+		if err := view.Core.CheckArchiveIsCurrent(); err != nil {
+			return nil, err
+		}
 		progress = view.WatchProgress()
 		return getChange(ctx, view, request.GetClusterId(), request.GetId())
 	}

@@ -79,6 +79,9 @@ func (s *apiService) ExplainChunk(ctx context.Context, request *pb.ExplainChunkR
 		return nil, err
 	}
 	return driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (*pb.ExplainChunkResponse, error) {
+		if err := view.Core.CheckArchiveIsCurrent(); err != nil {
+			return nil, err
+		}
 		return view.Core.ExplainChunk(request, view.Now)
 	})
 }

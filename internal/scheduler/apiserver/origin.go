@@ -101,6 +101,9 @@ func (s *apiService) checkUpload(ctx context.Context, dataset string) error {
 
 func (s *apiService) GetChunkURL(ctx context.Context, request *pb.GetChunkURLRequest) (*pb.GetChunkURLResponse, error) {
 	objectURL, err := driver.ReadAsLeader(s.driver, func(view driver.View) (string, error) {
+		if err := view.Core.CheckArchiveIsCurrent(); err != nil {
+			return "", err
+		}
 		// A version that was never visible may name another publisher's object, whose hash its submitter does not know.
 		version := view.State.Version(request.GetVersion())
 		if version.IsZero() || version.VisibleFrom() == 0 || !apicall.GetCaller(ctx).CanPublish(version.Dataset().Name()) {
