@@ -68,6 +68,11 @@ func (m *Manager) checkOwnership(ctx context.Context, found *archive.Archive, he
 	if !m.isAtOtherURL(found, head, archived) {
 		return nil
 	}
+	// Only archiveCopiedDisk writes no addresses. Without them, checkOwnersHaveStopped cannot detect a running source.
+	if len(head.Schedulers) == 0 {
+		return fmt.Errorf("the archive %s is from an interrupted 'chunksched recover --as-copy': repeat that command, or to continue the cluster of %s, give that store to --archive",
+			found.URL(), archived.ArchiveURL())
+	}
 	// The source may be lost, which is what a replica of an archive is for.
 	if source, err := m.archiveLocator.OpenURL(archived.ArchiveURL()); err == nil {
 		if newest, err := source.ReadHead(ctx); err == nil && newest.ClusterId == head.ClusterId && (newest.Epoch > head.Epoch || newest.LastSequence > head.LastSequence) {
