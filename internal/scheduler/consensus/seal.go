@@ -67,6 +67,8 @@ type Recovery struct {
 	NewerDiskURLs []string
 	// SuccessorDiskURLs has those of NewerDiskURLs whose disk has a later epoch, or a later position in this node's history.
 	SuccessorDiskURLs []string
+	// MajorityDiskURL is this node's result of Config.GetArchiveURL if another working member has the same, and otherwise "".
+	MajorityDiskURL string
 	// HasNewestLog means that no reachable member's log ends after this node's.
 	HasNewestLog bool
 }
@@ -141,7 +143,13 @@ func (n *Node) Recover(ctx context.Context, seal func(context.Context, *Recovery
 func (n *Node) newRecoveryInput(statuses []*nodeStatus) *Recovery {
 	recovery := &Recovery{node: n, Addresses: map[string]string{}, HasNewestLog: true}
 	recovery.NewerDiskURLs, recovery.SuccessorDiskURLs = n.listNewerDiskURLs()
+	ownURL, diskCount := n.getArchiveURL(), 0
 	for _, status := range statuses {
+		if status.ArchiveURL == ownURL {
+			if diskCount++; diskCount > memberCount/2 {
+				recovery.MajorityDiskURL = ownURL
+			}
+		}
 		recovery.HasNewestLog = recovery.HasNewestLog && !n.store.getLastPosition().isBefore(status.Last)
 		recovery.Addresses[status.Name], recovery.FounderIDs = status.Address, append(recovery.FounderIDs, status.ProcessID)
 		recovery.IsAuthorized, recovery.IsCopy = recovery.IsAuthorized || status.IsRecoveryAuthorized, recovery.IsCopy || status.IsCopy

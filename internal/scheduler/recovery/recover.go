@@ -70,7 +70,7 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 	if err := checkAddresses(head, recovery); err != nil {
 		return err
 	}
-	if err := m.archiveLocator.CheckIsOnlyArchive(ctx, found, m.GetArchiveURL()); err != nil {
+	if err := m.archiveLocator.CheckIsOnlyArchive(ctx, found, recovery.MajorityDiskURL); err != nil {
 		return err
 	}
 	archived, head, err := loadCatalog(ctx, found)

@@ -1,0 +1,13 @@
+# One stale disk made a recovery seal an outdated archive
+
+**Found by** an independent tester (a model) of the fixes to recoveries.
+
+**Symptom.** A scheduler missed a move that left no pointer, and the other two lost their disks. While the new store was down, a recovery sealed the former archive. The nodes revealed it, but the right `--archive` was then refused.
+
+**Cause.** The recovering scheduler's disk alone counted as proof that the archive had not moved to the origin that did not answer.
+
+**Fix.** Two disks must name the archive, because a committed move is on two of the three.
+
+**Cost.** With one disk left and another origin down, the recovery waits for that origin or for `--archive`.
+
+**Test.** `TestOneDiskDoesNotExcludeAMoveToAStoppedOrigin`.
