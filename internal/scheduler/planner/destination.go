@@ -74,7 +74,7 @@ func (s *selector) newRequest(task *task, c *replicaSummary, reason pb.Reason) r
 	r.isExtra = len(operators) >= version.Floor() && !priority.IsEmergency(reason)
 	r.joiners, r.commonRelays = s.listJoiners(&r, c), listCommonRelays(version, c.holders, c.incoming)
 	r.isSpare = s.tasks.needsOnlySpare(task, c)
-	if !r.isExtra || r.isSpare {
+	if (!r.isExtra || r.isSpare) && !s.mustJoinRepeatOperator(version, c, operators) {
 		r.excludedOperators = operators
 	}
 	r.hasFloorWithDraining = len(c.drainingHolders) > 0 && len(listOperators(c.holders, c.drainingHolders, c.incoming)) >= version.Floor()
