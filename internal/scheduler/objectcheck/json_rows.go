@@ -41,8 +41,11 @@ type jsonRowComparison struct {
 	addedSizes, removedSizes []map[string]int64
 	// progress is nil, or safe for concurrent use.
 	progress io.Writer
-	// unavailableHosts has each host that has not delivered a removed object, so that its other objects cause no further wait.
+	// unavailableHosts has each host that has not delivered a removed object in the current call
+	// of compareBounds, so that its other objects cause no further wait.
 	unavailableHosts *sync.Map
+	// isUncounted marks, by their index, the removed chunks for which an earlier call has found no count.
+	isUncounted []bool
 }
 
 // compareRows reads whole objects only if the bounds from their samples allow a shrinkage.
@@ -52,7 +55,7 @@ func (r jsonRowComparison) compareRows(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	r.unavailableHosts = new(sync.Map)
+	r.isUncounted = make([]bool, len(r.check.Tables.RemovedChunks))
 	if r.check.Version != 0 {
 		var mutex sync.Mutex
 		monitor := r.checker.newRateMonitor(r.check.Version, rateIntervalCycles*r.checker.process.GetSettings().Cycle)
@@ -103,8 +106,12 @@ func (r jsonRowComparison) compareBounds(ctx context.Context, allowsSample bool)
 	}
 	// A busy scheduler or link slows both counts.
 	minTimeout := minReplacedCountTimeout + 2*time.Since(startedAt)
+	r.unavailableHosts = new(sync.Map)
 	err = readConcurrently(ctx, len(removedChunks), func(ctx context.Context, index int) error {
-		removedCounts[index] = r.countRemovedRows(ctx, removedChunks[index], allowsSample, minTimeout)
+		if !r.isUncounted[index] {
+			removedCounts[index] = r.countRemovedRows(ctx, removedChunks[index], allowsSample, minTimeout)
+			r.isUncounted[index] = removedCounts[index] == nil
+		}
 		return context.Cause(ctx)
 	})
 	if err != nil {
