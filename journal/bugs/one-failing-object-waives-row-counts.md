@@ -10,4 +10,4 @@
 
 **Still open.** The leader reads 16 objects at once. Those that start after a failure at their host are still skipped, because otherwise an origin that hangs would cost one timeout for every 16 chunks. No fix was tried.
 
-**Tests.** `TestUnavailableReplacedObjectDoesNotWaiveTheRowCountOfAnother`.
+**Tests.** `TestUnavailableReplacedObjectDoesNotWaiveTheRowCountOfAnother`, and the expected failure `TestUnavailableReplacedObjectsDoNotWaiveTheRowCountOfALaterOne`.
