@@ -10,4 +10,6 @@
 
 **Cost.** With one disk left and another origin down, the recovery waits for that origin or for `--archive`.
 
+**Limit.** With the right `--archive`, the stale disk still refuses the recovery until `chunksched recover`, because no pointer shows that the archive continues it.
+
 **Test.** `TestOneDiskDoesNotExcludeAMoveToAStoppedOrigin`.
