@@ -21,6 +21,7 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 | `TestSchedulersAtUnknownAddressesNeedAnAdministratorAndFenceTheFormerOnes`, `TestSecondUpgradeRefusesTheArchiveOfAnAbandonedOne` | They run `recover` before a listing, which now waits for the workers. |
 | `TestLeasesAreRenewedThroughoutAnArchiveOutage` | Its workers restart; their reboot is an expected failure of its own. |
 | `TestRevertedObjectIsHashedBeforeItsPublicationOrElseAfter` | After 5 s, a revert needs only its objects' sizes. |
+| the benchmark's load | It records `Chunksched-Newest-Snapshot` where an answer has it, and then not `Chunksched-Snapshot`, which the audit checks. |
 | the relay's fixture; the manifest of `e2e/migration_test.go` | An idle interval of an hour; the column `validated_keys`. |
 
 ## As strict, or stricter
@@ -52,6 +53,8 @@ At a load average of about 250, `TestHistoryOfPartsKeepsPromises` failed once wi
 
 ## Leads, only read
 
+- A recovery merges served batches without comparing their sequences. `RetainSnapshot` ignores version URLs from before a recovery. Hedges before an answer's first byte occupy engine slots.
+- A minority of workers with a later epoch may stay refused after a waiver. `IsWrittenBy` also matches a move back to a former store. A repeated `ReplacedClusterID` weakens the check of a foreign archive.
 - After an upgrade, gateways refuse snapshots that precede a recreation under v0.4.0 (seen once). A wrong `--config` could make a copy of a cluster that v0.3.0 created, while its nodes are down. A filter can wait `--queue-timeout` twice.
 - A leader that alone is cut off from the workers takes 6 s for each change (seen once), and its probes may not keep up with 2,000 workers. A proven rollback is only in the leader's memory.
 - On workers limited to 200 kB/s, a scan took 1.7 times as long as with v0.4.0 (one comparison).

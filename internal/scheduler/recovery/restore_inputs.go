@@ -48,11 +48,11 @@ func (c *restoreCall) detectFormats(ctx context.Context, versions []catalog.Vers
 
 // listSpareBytes returns catalog.Rollback.SpareBytes and BlockSizes for the addition of restored.
 func listSpareBytes(view driver.View, restored []catalog.Version) (spareBytes []int64, blockSizes []uint32) {
-	sizes := make([]int64, len(restored))
+	sizes, floor := make([]int64, len(restored)), 0
 	for index, version := range restored {
-		sizes[index] = version.Size()
+		sizes[index], floor = version.Size(), version.Dataset().Replicas()
 	}
-	getUsableBytes := newSpaceRounder(sizes)
+	getUsableBytes := newSpaceRounder(sizes, floor)
 	byOperator, largestBlockSizes := map[string]int64{}, map[string]uint32{}
 	for worker := range view.State.Workers() {
 		if worker.IsMember() {
@@ -68,19 +68,28 @@ func listSpareBytes(view driver.View, restored []catalog.Version) (spareBytes []
 }
 
 // newSpaceRounder returns a function that gives how much of a worker's byteCount the chunks of these sizes can use. A
-// worker holds no fraction of a chunk, so what the largest leaves counts only as far as smaller ones fill it. It sorts sizes.
-func newSpaceRounder(sizes []int64) func(spec *pb.WorkerSpec, byteCount int64) int64 {
+// worker holds no fraction of a chunk, so what the largest leaves counts only as far as smaller ones fill it, with floor
+// copies of each over all calls. It sorts sizes.
+func newSpaceRounder(sizes []int64, floor int) func(spec *pb.WorkerSpec, byteCount int64) int64 {
 	slices.Sort(sizes)
-	prefixSums := make([]int64, len(sizes)+1)
-	for index, size := range sizes {
-		prefixSums[index+1] = prefixSums[index] + size
-	}
+	var filledBytes int64
+	sumsByBlockSize := map[uint32][]int64{}
 	return func(spec *pb.WorkerSpec, byteCount int64) int64 {
+		prefixSums := sumsByBlockSize[spec.GetBlockSize()]
+		if prefixSums == nil {
+			prefixSums = make([]int64, len(sizes)+1)
+			for index, size := range sizes {
+				prefixSums[index+1] = prefixSums[index] + nodeprotocol.GetCopyCharge(spec, size)
+			}
+			sumsByBlockSize[spec.GetBlockSize()] = prefixSums
+		}
 		if byteCount >= prefixSums[len(sizes)] {
 			return byteCount
 		}
 		remainder := byteCount % nodeprotocol.GetCopyCharge(spec, sizes[len(sizes)-1])
 		fittingCount := sort.Search(len(sizes), func(index int) bool { return nodeprotocol.GetCopyCharge(spec, sizes[index]) > remainder })
-		return byteCount - remainder + min(remainder, prefixSums[fittingCount])
+		fittingBytes := max(0, min(remainder, prefixSums[fittingCount], int64(floor)*prefixSums[fittingCount]-filledBytes))
+		filledBytes += fittingBytes
+		return byteCount - remainder + fittingBytes
 	}
 }
