@@ -10,6 +10,7 @@ import (
 )
 
 func TestRebootAtAnAbandonedArchiveLosesNoChange(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]abandonedArchiveFault{
 		"same epoch":                 {},
 		"later epoch":                {hasLaterEpoch: true},

@@ -70,6 +70,7 @@ func TestCommandVersionStaysWhileASchedulerIsReleasedOrDown(t *testing.T) {
 }
 
 func TestCrashAtTheRaiseLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, losesDisks := range []bool{false, true} {
 		t.Run(fmt.Sprintf("loses disks: %t", losesDisks), func(t *testing.T) {
 			c := startClusterOfCommandVersion4(t)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestConversionOfATableCannotLoseMostRows(t *testing.T) {
+	t.Parallel()
 	encodeTable := func(name string, rowCount int) string {
 		if strings.HasSuffix(name, ".jsonl") {
 			return buildPaddedRows(rowCount, 1000)

@@ -16,6 +16,7 @@ import (
 )
 
 func TestBrowserShowsEachFaultOfAnS3Archive(t *testing.T) {
+	t.Parallel()
 	const banner = "remedy: check the origin or store s3://archive/"
 	for name, serveFault := range map[string]http.HandlerFunc{
 		"refuses": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },

@@ -32,6 +32,7 @@ func waitUntilDiskNamesArchive(t *testing.T, scheduler *node, store string) {
 }
 
 func TestDiskFromBeforeAMovePreventsNoRecovery(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		oldDiskCount           int
 		hasPointer, startsLate bool

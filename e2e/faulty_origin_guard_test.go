@@ -37,6 +37,7 @@ func startFaultyImportCluster(t *testing.T, prefix string) (_ importCluster, fau
 }
 
 func TestRowsAreComparedThroughAnOriginThatRefusesSomeRequests(t *testing.T) {
+	t.Parallel()
 	var requestCount, runningCount atomic.Int64
 	for name, serve := range map[string]originFault{
 		"every tenth": func(files http.Handler, writer http.ResponseWriter, request *http.Request) {
@@ -73,6 +74,7 @@ func TestRowsAreComparedThroughAnOriginThatRefusesSomeRequests(t *testing.T) {
 }
 
 func TestReplacedObjectDoesNotBlockACorrectionOfJSONLines(t *testing.T) {
+	t.Parallel()
 	first := buildPaddedRows(100, 20e3)
 	for name, serve := range map[string]originFault{
 		"down": func(_ http.Handler, writer http.ResponseWriter, _ *http.Request) {

@@ -34,6 +34,7 @@ func TestSchedulerThatMissedAFillAndARecoveryRejoins(t *testing.T) {
 }
 
 func TestStoppedReadOnlyOriginPreventsNoRecovery(t *testing.T) {
+	t.Parallel()
 	for name, isFirst := range map[string]bool{"first origin": true, "last origin": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)
@@ -58,6 +59,7 @@ func TestStoppedReadOnlyOriginPreventsNoRecovery(t *testing.T) {
 }
 
 func TestRecoveryDuringAMoveOfTheOriginUsesTheFormerArchive(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		isArchiveCopied bool
 		changeDisk      func(directory string) error

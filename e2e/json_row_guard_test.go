@@ -27,6 +27,7 @@ func buildPaddedRows(rowCount, byteCount int) string {
 }
 
 func TestImportComparesTheRowsOfSmallAndLargeJSONLines(t *testing.T) {
+	t.Parallel()
 	for _, byteCount := range []int{100e3, 6e6} {
 		t.Run(fmt.Sprint(byteCount), func(t *testing.T) {
 			c := startImportCluster(t)

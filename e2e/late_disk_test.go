@@ -26,6 +26,7 @@ func waitUntilDiskRefusesSeal(t *testing.T, scheduler *node, reason string) {
 }
 
 func TestLateDiskKeepsTheRecordsThatASealLacks(t *testing.T) {
+	t.Parallel()
 	for _, remedy := range []string{"accept the loss", "put the archive back", "vouch"} {
 		t.Run(remedy, func(t *testing.T) {
 			w := newWorkspace(t)

@@ -23,6 +23,7 @@ func (w workspace) countUsableRelayedWorkers() (count int) {
 }
 
 func TestRollingUpgradeKeepsPartsOnRelayedWorkersReadable(t *testing.T) {
+	t.Parallel()
 	for first := range 3 {
 		t.Run(fmt.Sprintf("scheduler %d first", first+1), func(t *testing.T) {
 			c := newWorkspace(t).withRelease("14252be6").startSplitCluster("jsonl")

@@ -188,6 +188,7 @@ func (c pathCluster) listDataset(name string) []chunk {
 }
 
 func TestEveryPathRefusesEveryInvalidFile(t *testing.T) {
+	t.Parallel()
 	valid, invalid := buildSampleFiles(t)
 	for _, path := range []string{"put", "plain manifest", "complete manifest", "patch", "parts", "adoption", "move", "old workers"} {
 		t.Run(path, func(t *testing.T) {
@@ -231,6 +232,7 @@ func TestEveryPathRefusesEveryInvalidFile(t *testing.T) {
 
 // Only a read of all bytes shows these defects, which v0.4.0 did not check. Its records have no validated_keys.
 func TestEveryPathRefusesAFileThatContradictsItself(t *testing.T) {
+	t.Parallel()
 	valid, _ := buildSampleFiles(t)
 	parquet, tables := valid[1].content, valid[2].content
 	value := regexp.MustCompile(`[0-9a-f]{1000}`).FindString(valid[0].content)
