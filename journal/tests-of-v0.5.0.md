@@ -51,6 +51,8 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 
 At a load average of about 250, `TestHistoryOfPartsKeepsPromises` failed once with `stale_snapshot` 6 s after a recovery, and once with engine queries that waited through a scheduler outage of 38 s. Its recoveries took about half as long again as those of v0.4.0. `TestSchedulersWithVerySlowDisksCommitACommand` timed out once; on a quieter machine both builds took 50 s.
 
+At a load average of about 275, three histories of one run had `stale_snapshot` after 2 to 4 s without a renewal and without a fault. The excuse for that error now needs a fault within the first half of the 4 s lease. A stall of the shared disk is suspected, and was not shown.
+
 ## Leads, only read
 
 - A recovery merges served batches without comparing their sequences. `RetainSnapshot` ignores version URLs from before a recovery. Hedges before an answer's first byte occupy engine slots.

@@ -224,5 +224,11 @@ func (a *Archive) checkAdoptable(ctx context.Context, head *Head, state State) e
 	if head.LastSequence <= state.ArchivedSequence {
 		return checkOwner(head, state)
 	}
+	// A copy from before a recovery can have records that state has not confirmed yet.
+	beforeRecovery := state
+	beforeRecovery.Epoch = head.Epoch
+	if head.Epoch < state.Epoch && a.reconcileHead(ctx, head, beforeRecovery) == nil {
+		return nil
+	}
 	return a.reconcileHead(ctx, head, state)
 }

@@ -92,3 +92,16 @@ func TestCopyDoesNotRedirectTheArchiveInItsSecondOrigin(t *testing.T) {
 	require.NoError(t, locator.RedirectOutdated(t.Context(), copied.adoptState(newStateAt(records, 3, "copy"), records)))
 	assert.Empty(t, original.readHead().MovedTo)
 }
+
+// A recovery from a disk keeps that disk's archived sequence, which a copy of the archive can exceed.
+func TestCopyFromBeforeARecoveryIsAdoptedIfItsRecordsAreEqual(t *testing.T) {
+	f, records := newDirectoryFixture(t), generateRecords(5)
+	f.writeRecords(records[:4])
+	other := append(recordList{}, records...)
+	other[3] = "other"
+	otherState, state := newState(other, 3), newState(records, 3)
+	otherState.Epoch, state.Epoch = 1, 1
+	requireRefusal(t, f.NewWriter().Adopt(t.Context(), otherState, listSource(other)))
+	require.NoError(t, f.NewWriter().Adopt(t.Context(), state, listSource(records)))
+	assert.Equal(t, records, f.loadRecords())
+}
