@@ -17,6 +17,6 @@ Each of the regressions of the [first](one-worker-holds-a-read.md) [attempts](si
 
 **Cost.** Each answer is hashed once more.
 
-**Limits.** A replacement that ends exactly at the break is refused, because a failing engine can end after a header that all share. So a break between the last byte and the end of the response still aborts (`TestEngineAnswerOutlastsABreakAfterItsLastByte`, an expected failure). An answer that no second run repeats cannot be continued by any rule. A running worker that stalls or trickles keeps its answer: the rule that overtook it was [undone](backups-harm-healthy-engine-answers.md).
+**Limits.** An answer that no second run repeats cannot be continued by any rule. The first rule that overtook a running worker was [undone](backups-harm-healthy-engine-answers.md). That case, and a break after the last byte, were [fixed later](stalled-engine-holds-its-answer.md).
 
 **Tests.** `TestBrokenEngineAnswerContinuesOnAnotherReplica`, `TestRunningEngineQueryNoticesAFailedLink`, `TestEngineQueryOnALinkThatDropsLargePacketsGetsADetour`, and the tests in `router/engine_sources_test.go`.
