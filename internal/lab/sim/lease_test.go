@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // grace_window is twice the lowest valid value, and a round trip takes up to a third of it.
-const shortGraceWindowScenario = `seed: 1
+const shortGraceWindowScenario = `seed: %d
 duration: 5m
 config: {cycle: 400ms, heartbeat_interval: 200ms, repair_delay: 3s, grace_window: 1.2s, max_query_duration: 5s}
 network_latency: 40ms
@@ -22,15 +23,22 @@ datasets:
 `
 
 // requireFreshGateways runs shortGraceWindowScenario, which has no fault.
+// The duration of a renewal differs by a quarter between seeds.
 func requireFreshGateways(t *testing.T, maxMessageDelay time.Duration) {
-	c, err := newRandomCluster(shortGraceWindowScenario, maxMessageDelay)
+	for seed := 1; seed <= 5; seed++ {
+		requireFreshGatewaysWithSeed(t, seed, maxMessageDelay)
+	}
+}
+
+func requireFreshGatewaysWithSeed(t *testing.T, seed int, maxMessageDelay time.Duration) {
+	c, err := newRandomCluster(fmt.Sprintf(shortGraceWindowScenario, seed), maxMessageDelay)
 	require.NoError(t, err)
 	require.NoError(t, c.start())
 	require.NoError(t, c.runFor(10*time.Second))
 	for c.now < c.measuredFrom+c.scenario.Duration {
 		require.NoError(t, c.runFor(20*time.Millisecond))
 		for _, host := range c.gateways {
-			require.False(t, host.process.gateway.View().IsStale(host.process.readClock()), "%s: %s is stale without a fault", c.describeTime(), host.name)
+			require.False(t, host.process.gateway.View().IsStale(host.process.readClock()), "seed %d, %s: %s is stale without a fault", seed, c.describeTime(), host.name)
 		}
 	}
 }
