@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -62,6 +64,8 @@ type exchange struct {
 	// slot is valid once isAdmitted is set.
 	slot       admission.Slot
 	isAdmitted bool
+	// queueDeadline ends the wait for admission after reserveQueuedBuffer. Otherwise it is zero.
+	queueDeadline time.Time
 	// firstVersion is the parameter of admitRead.
 	firstVersion uint64
 	// bufferBytes is reserved in bufferScope.
@@ -85,8 +89,14 @@ func (e *exchange) admitQuery(class admission.Class) error {
 	if e.isAdmitted {
 		return nil
 	}
-	if err := e.server.gate.Acquire(e.request.Context(), &e.slot, class, e.client); err != nil {
-		return err
+	ctx := e.request.Context()
+	if !e.queueDeadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, e.queueDeadline)
+		defer cancel()
+	}
+	if err := e.server.gate.Acquire(ctx, &e.slot, class, e.client); err != nil {
+		return cmp.Or(e.request.Context().Err(), admission.ErrOverloaded)
 	}
 	hasSlot := e.server.querySlots.Acquire(e.client)
 	if !hasSlot {

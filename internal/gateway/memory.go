@@ -124,13 +124,14 @@ func (e *exchange) TryResizeBuffer(oldSize, newSize int) bool {
 }
 
 // reserveQueuedBuffer is ResizeBuffer(0, size) for a query that has not been admitted, and holds no buffer.
-// It waits for as long as the admission queue would, and leaves overtakingMargin to earlier arrivals.
+// It shares the queue timeout with admitQuery, and leaves overtakingMargin to earlier arrivals.
 func (e *exchange) reserveQueuedBuffer(size int) error {
 	if size <= maxUnreservedBufferSize {
 		return nil
 	}
+	e.queueDeadline = time.Now().Add(e.server.config.QueueTimeout)
 	queue, share := e.server.memory.GetQueue(bufferScope), listScopes(bufferScope, e.client)[0]
-	ticket, deadline := queue.AddWaiter(share, 0), time.Now().Add(e.server.config.QueueTimeout)
+	ticket := queue.AddWaiter(share, 0)
 	defer queue.RemoveWaiter(ticket)
 	for {
 		probedSize := size
@@ -140,7 +141,7 @@ func (e *exchange) reserveQueuedBuffer(size int) error {
 		if e.TryResizeBuffer(0, probedSize) {
 			return e.ResizeBuffer(probedSize, size)
 		}
-		if time.Now().After(deadline) || !ctxtime.Sleep(e.request.Context(), memoryPollInterval) {
+		if time.Now().After(e.queueDeadline) || !ctxtime.Sleep(e.request.Context(), memoryPollInterval) {
 			return newMemoryProblem(bufferScope)
 		}
 	}
