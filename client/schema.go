@@ -40,14 +40,11 @@ func (c *Client) checkContent(ctx context.Context, dataset string, chunk *pb.Chu
 	if err != nil || options.AllowSchemaChange && options.AllowShrink {
 		return err
 	}
-	counts, err := format.CountJSONRows(file, chunk.Format, false)
+	counts, err := format.CountJSONRows(file, chunk.Format)
 	if err != nil {
 		return err
 	}
-	description := &pb.TableDescription{Columns: schema, TableSizes: sizes, JsonRowCounts: map[string]int64{}}
-	for fileName, count := range counts {
-		description.JsonRowCounts[fileName] = count.Min
-	}
+	description := &pb.TableDescription{Columns: schema, TableSizes: sizes, JsonRowCounts: counts}
 	return c.checkChunks(ctx, dataset, []*pb.ChunkSpec{chunk}, description, options)
 }
 
@@ -62,6 +59,9 @@ func (c *Client) checkChunks(ctx context.Context, dataset string, chunks []*pb.C
 		})
 	}
 	response, err := callSchedulerWithTimeoutFactor(ctx, c, checkTimeoutFactor, schedulerService.CheckChunks, request)
+	for options.DryRun && err == nil && response.GetIsCounting() {
+		response, err = callSchedulerWithTimeoutFactor(ctx, c, checkTimeoutFactor, schedulerService.CheckChunks, request)
+	}
 	reason := response.GetUncheckedReason()
 	switch {
 	case hasRefusalCode(err, connect.CodeUnimplemented), hasRefusalCode(err, connect.CodePermissionDenied) && !isCredentialsRefusal(err):

@@ -15,7 +15,8 @@ func TestParquetWithUnderHalfTheBytesIsPendingOnlyAfterItsRowsHavePassed(t *test
 	const submission = "chunk import events manifest.jsonl --force"
 	assert.Contains(t, c.runFailingCommand(submission), "only 10 rows")
 	c.failsFormerObjects.Store(true)
-	assert.Contains(t, c.runFailingCommand(submission), "the rows cannot be compared now")
+	assert.Contains(t, c.runFailingCommand(submission), "only 10 rows", "the worker's copy has the footer")
+	c.hideFormerChunks(func() { assert.Contains(t, c.runFailingCommand(submission), "the rows cannot be compared now") })
 	c.runCommand(forcedImport + " --allow-shrink")
 }
 

@@ -41,6 +41,7 @@ type importCluster struct {
 	originURL string
 	// failsFormerObjects makes the origin answer 503 for the names that start with "former".
 	failsFormerObjects *atomic.Bool
+	worker             *localcluster.Node
 }
 
 func startImportCluster(t *testing.T) importCluster {
@@ -56,9 +57,17 @@ func startImportCluster(t *testing.T) importCluster {
 	t.Cleanup(origin.Close)
 	c.originURL = origin.URL
 	cluster, _ := c.openCluster(localcluster.Config{OriginURL: origin.URL, Settings: map[string]string{"cycle": "100ms"}})
-	addNode(t, cluster, newWorkerSpec())
+	c.worker = cluster.GetNode(addNode(t, cluster, newWorkerSpec()).Name)
 	c.runCommand("dataset create events --replicas 1")
 	return c
+}
+
+// hideFormerChunks sets failsFormerObjects, and stops the worker while check runs.
+func (c importCluster) hideFormerChunks(check func()) {
+	c.failsFormerObjects.Store(true)
+	c.worker.Stop()
+	check()
+	require.NoError(c.t, c.worker.Start())
 }
 
 // writeManifest stores an object, and returns its record, which it also writes to manifest.jsonl.
@@ -192,7 +201,7 @@ func TestUnreadableReplacedObjectDelaysNoChangeForEver(t *testing.T) {
 	c.writeFile("manifest.jsonl", fmt.Sprintf("start,end,url,size,sha256\n0,10,%s/moved,%d,%x\n", c.originURL, len(content), sha256.Sum256([]byte(content))))
 	c.runCommand(forcedImport)
 	c.writeManifest("correction", 10, 20, encodeKeys(t, 10, 20, true, 1))
-	c.requireRefusal("--allow-shrink")
+	c.hideFormerChunks(func() { c.requireRefusal("--allow-shrink") })
 	c.runCommand(forcedImport + " --allow-shrink")
 }
 

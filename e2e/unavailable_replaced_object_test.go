@@ -5,13 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
-// The bug is open; see journal/bugs/replaced-object-blocks-json-correction.md.
 func TestShrinkGuardCountsTheRowsOfAnUnavailableReplacedObject(t *testing.T) {
-	testenv.ExpectFailure(t, "a correction with a tenth of the rows is visible")
 	const refusal = "only 10 rows would replace all 100 rows"
 	c, fault := startFaultyImportCluster(t, "/first")
 	c.writeManifest("first.jsonl", 0, 100, buildPaddedRows(100, 20e3))

@@ -35,7 +35,7 @@ func (c *cluster) writeChunkObject(key int64, chunkFormat pb.ChunkFormat, conten
 }
 
 func TestShrinkGuardCountsTheRowsBetweenTwoSampledRanges(t *testing.T) {
-	testenv.ExpectFailure(t, "a correction with a sixth of the rows is visible")
+	t.Parallel()
 	c, leader := startClusterWithDataset(t)
 	longRow, shortRows := fmt.Sprintf(`{"key":1,"value":"%09979d"}`+"\n", 0), strings.Repeat(`{"key":1}`+"\n", 4000)
 	publishRows := func(rows string) *pb.Change {

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,7 +20,7 @@ func TestUnavailableReplacedObjectDoesNotWaiveTheRowCountOfAnother(t *testing.T)
 }
 
 func TestUnavailableReplacedObjectsDoNotWaiveTheRowCountOfALaterOne(t *testing.T) {
-	testenv.ExpectFailure(t, `"" does not contain "only 1 rows would replace"`)
+	t.Parallel()
 	checkMergeBesideFailingObjects(t, 16)
 }
 

@@ -14,4 +14,6 @@
 
 **Cost.** 8 MiB in 128 requests for a correction, beside the downloads, and 4 MiB more before the upload of a put. If the lengths of the rows vary widely, the leader reads both objects. On loopback, in one run on a busy machine, the dry run of a 500 MB rewrite took 0.2 s with the samples, and 1.0 s and 368 requests with both objects. A correction waits while no scheduler reaches its new object.
 
-**Tests.** `TestShrinkGuardComparesTheRowsOfJSONLines`, `TestImportComparesTheRowsOfSmallAndLargeJSONLines`, `TestPutComparesTheRowsOfJSONLinesAndOfJSONTables`, `TestEachLeaderComparesJSONRowsBeforeTheDecision`, `TestPeerCountsRowsThatReachTheLeaderSlowly`, `TestBoundsOfASampleEncloseTheRowCount`. `TestShrinkGuardCountsTheRowsBetweenTwoSampledRanges` shows the limit of a sample, and is expected to fail.
+**Tests.** `TestShrinkGuardComparesTheRowsOfJSONLines`, `TestImportComparesTheRowsOfSmallAndLargeJSONLines`, `TestPutComparesTheRowsOfJSONLinesAndOfJSONTables`, `TestEachLeaderComparesJSONRowsBeforeTheDecision`, `TestPeerCountsRowsThatReachTheLeaderSlowly`.
+
+**Superseded.** row-guard-sampled-and-waived.md replaces the samples and the fallback with exact counts.

@@ -8,6 +8,8 @@
 
 **Fix.** The exact count skips only the objects whose sample has failed or was skipped, and starts with no unavailable host.
 
-**Still open.** The leader reads 16 objects at once. Those that start after a failure at their host are still skipped, because otherwise an origin that hangs would cost one timeout for every 16 chunks. No fix was tried.
+Objects beyond the first 16 were still skipped after a failure at their host.
 
-**Tests.** `TestUnavailableReplacedObjectDoesNotWaiveTheRowCountOfAnother`, and the expected failure `TestUnavailableReplacedObjectsDoNotWaiveTheRowCountOfALaterOne`.
+**Superseded.** row-guard-sampled-and-waived.md replaces every such waiver.
+
+**Tests.** `TestUnavailableReplacedObjectDoesNotWaiveTheRowCountOfAnother`, `TestUnavailableReplacedObjectsDoNotWaiveTheRowCountOfALaterOne`.

@@ -10,6 +10,6 @@
 
 **Cost.** While the replaced object is unavailable, few long rows can replace many short ones without a flag, as in v0.4.0. A put waits twice, before and after its upload: 4 s in all for an origin that is down, and 10 to 18 s for one that hangs. The exact count of a replaced ZIP chunk reads it again for the hash.
 
-**Open.** That weaker guard is a known issue. A fix must count the rows of a worker's copy, and was not tried. `TestShrinkGuardCountsTheRowsOfAnUnavailableReplacedObject` is expected to fail.
+**Superseded.** row-guard-sampled-and-waived.md replaces the fallback to bytes with a read of the workers' copies.
 
 **Tests.** `TestReplacedObjectDoesNotBlockACorrectionOfJSONLines`, `TestSlowLinkOfTheLeaderDoesNotWaiveTheComparisonOfRows`.

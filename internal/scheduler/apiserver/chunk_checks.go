@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,6 +26,8 @@ const (
 	// maxCheckedChunks bounds one call's hold of the driver's mutex.
 	maxCheckedChunks = 4096
 )
+
+var errOverdueCheck = errors.New("the call has timed out")
 
 // CheckSchema serves the clients of v0.4.0.
 func (s *apiService) CheckSchema(ctx context.Context, request *pb.CheckSchemaRequest) (*pb.CheckSchemaResponse, error) {
@@ -58,8 +61,11 @@ func (s *apiService) CheckChunks(ctx context.Context, request *pb.CheckChunksReq
 	if index := slices.IndexFunc(failures, objectcheck.IsRefusal); index >= 0 {
 		return nil, catalog.Errorf(catalog.Invalid, "%v", failures[index])
 	}
+	if index := slices.IndexFunc(failures, func(err error) bool { return err != nil && !errors.Is(err, errOverdueCheck) }); index >= 0 {
+		return &pb.CheckChunksResponse{UncheckedReason: failures[index].Error()}, nil
+	}
 	if err := cmp.Or(failures...); err != nil {
-		return &pb.CheckChunksResponse{UncheckedReason: err.Error()}, nil
+		return &pb.CheckChunksResponse{UncheckedReason: err.Error(), IsCounting: errors.Is(errors.Join(failures...), objectcheck.ErrCountInProgress)}, nil
 	}
 	return &pb.CheckChunksResponse{}, nil
 }
@@ -76,6 +82,9 @@ func (s *apiService) runChunkChecks(ctx context.Context, checks []schedulercore.
 				err = s.objects.CheckDescription(ctx, check, description)
 			} else if err = s.objects.CheckTables(ctx, check, report); err != nil {
 				err = fmt.Errorf("chunk %d:%d: %w", check.Spec.GetStart(), check.Spec.GetEnd(), err)
+			}
+			if err != nil && ctx.Err() != nil && !objectcheck.IsRefusal(err) {
+				err = fmt.Errorf("%w: %w", errOverdueCheck, err)
 			}
 			schemaHashes[index], failures[index] = report.GetAcceptedSchema().GetSchemaHash(), err
 			return nil

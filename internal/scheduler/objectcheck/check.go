@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -142,24 +144,35 @@ func (c *Checker) CheckObjectSize(object *pb.ChunkSpec) error {
 	return c.readObject(c.process.Context, schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: object}}, &pb.ObjectReport{})
 }
 
-// newRateMonitor returns a writer that demotes the version's check once it is slow for a whole interval.
-func (c *Checker) newRateMonitor(version uint64, interval time.Duration) io.Writer {
-	startedAt, byteCount, isDemoted := time.Now(), 0, false
-	return writerFunc(func(data []byte) (int, error) {
-		byteCount += len(data)
+// newRateMonitor passes the size of each write to newProgressMonitor.
+func (c *Checker) newRateMonitor(version uint64) io.Writer {
+	reportProgress := c.newProgressMonitor(version)
+	return writerFunc(func(data []byte) (int, error) { return len(data), reportProgress(int64(len(data))) })
+}
+
+// newProgressMonitor returns a function that demotes the version's check once it is slow for a whole
+// interval. That function is safe for concurrent use. A check with the version zero holds no slot.
+func (c *Checker) newProgressMonitor(version uint64) func(addedByteCount int64) error {
+	var mutex sync.Mutex
+	interval := rateIntervalCycles * c.process.GetSettings().Cycle
+	startedAt, byteCount, isDemoted := time.Now(), int64(0), version == 0
+	return func(addedByteCount int64) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		byteCount += addedByteCount
 		elapsed := time.Since(startedAt)
 		if isDemoted || elapsed < interval {
-			return len(data), nil
+			return nil
 		}
 		if float64(byteCount) < minCheckBytesPerSecond*elapsed.Seconds() {
 			c.driver.RunEvent(func(view driver.View) { isDemoted = view.Core.DemoteObjectCheck(version) })
 			if !isDemoted {
-				return 0, fmt.Errorf("the origin has sent only %d bytes in %s", byteCount, elapsed.Round(time.Millisecond))
+				return fmt.Errorf("the origin has sent only %d bytes in %s", byteCount, elapsed.Round(time.Millisecond))
 			}
 		}
 		startedAt, byteCount = time.Now(), 0
-		return len(data), nil
-	})
+		return nil
+	}
 }
 
 func (c *Checker) openObject(ctx context.Context, spec *pb.ChunkSpec) (origin.ObjectReader, error) {
@@ -201,7 +214,7 @@ func (c *Checker) readObject(ctx context.Context, check schedulercore.ObjectChec
 		// The core has not started this check, so it holds no slot.
 		return verifyContents(object, check, progress, report)
 	}
-	return verifyContents(object, check, io.MultiWriter(progress, c.newRateMonitor(check.Version, rateIntervalCycles*c.process.GetSettings().Cycle)), report)
+	return verifyContents(object, check, io.MultiWriter(progress, c.newRateMonitor(check.Version)), report)
 }
 
 // verifyContents sets the root and the format of report.
@@ -219,9 +232,8 @@ func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck,
 	if err := object.CopyRange(io.MultiWriter(outputs...), 0, object.Size); err != nil {
 		return err
 	}
-	actual := hex.EncodeToString(hash.Sum(nil))
-	if actual != spec.GetSha256() {
-		return fmt.Errorf("%w: the SHA-256 of %s is %s, expected %s", errOtherContents, spec.GetUrl(), actual, spec.GetSha256())
+	if err := compareSHA256(spec, hex.EncodeToString(hash.Sum(nil))); err != nil {
+		return err
 	}
 	if parts.err != nil {
 		return parts.err
@@ -245,6 +257,13 @@ func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck,
 		return nil
 	}
 	return err
+}
+
+func compareSHA256(spec *pb.ChunkSpec, actual string) error {
+	if !strings.EqualFold(actual, spec.GetSha256()) {
+		return fmt.Errorf("%w: the SHA-256 of %s is %s, expected %s", errOtherContents, spec.GetUrl(), actual, spec.GetSha256())
+	}
+	return nil
 }
 
 type writerFunc func(data []byte) (int, error)

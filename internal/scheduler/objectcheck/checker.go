@@ -35,8 +35,9 @@ type Checker struct {
 	schemas           *schemaCache
 	largeSchemaChecks *semaphore.Weighted
 	backgroundReads   *rate.Limiter
-	// hostLimiters has a *hostLimiter for each host of the configured origins.
-	hostLimiters sync.Map
+	rowCounts         *rowCountTable
+	// hostDeliveryTimes has an *atomic.Pointer[time.Time] for each host of the configured origins; see copyWithRetries.
+	hostDeliveryTimes sync.Map
 	// isProbingOrigin allows one run of ObserveOriginFailure at a time.
 	isProbingOrigin atomic.Bool
 	hashingPeer     atomic.Pointer[peerPreference]
@@ -49,7 +50,7 @@ func NewChecker(process *process.Process, driver *driver.Driver, peers *peers.Cl
 	return &Checker{
 		process: process, driver: driver, peers: peers, origins: origins, archiveLocator: archiveLocator, openCopy: openCopy,
 		originClient: origin.NewClient(process.Credentials, "chunksched-scheduler"),
-		schemas:      newSchemaCache(), largeSchemaChecks: semaphore.NewWeighted(maxLargeSchemaChecks),
+		schemas:      newSchemaCache(), rowCounts: newRowCountTable(), largeSchemaChecks: semaphore.NewWeighted(maxLargeSchemaChecks),
 		backgroundReads:  rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),
 		objectCheckBytes: process.NewCounter("object_check_bytes_total", "Bytes that this scheduler has read from the origin to check objects."),
 		attestedObjects:  process.NewCounter("attested_objects_total", "Objects that this scheduler has checked by the origin's checksum, without reading them."),

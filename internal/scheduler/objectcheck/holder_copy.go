@@ -24,7 +24,7 @@ func (c *Checker) addRootFromHolder(check schedulercore.ObjectCheck, report *pb.
 			StallTimeout: stallTimeoutFactor * c.process.GetTimeout(),
 		}
 		hashed := &pb.ObjectReport{}
-		err := verifyContents(object, check, c.newRateMonitor(check.Version, rateIntervalCycles*c.process.GetSettings().Cycle), hashed)
+		err := verifyContents(object, check, c.newRateMonitor(check.Version), hashed)
 		client.CloseIdleConnections()
 		if err == nil {
 			report.Root, report.Format = hashed.GetRoot(), hashed.GetFormat()

@@ -1,7 +1,6 @@
 package objectcheck
 
 import (
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/origin"
 )
 
@@ -46,13 +44,13 @@ func TestCountsOfManyObjectsShareTheLimitOfTheirHost(t *testing.T) {
 		for range objectCount {
 			counts.Go(func() {
 				object := origin.ObjectReader{Context: t.Context(), Client: client, URL: "http://origin.test/rows", Size: int64(len(rows)), StallTimeout: time.Minute}
-				reader := newRetryingReader(object, checker.getHostLimiter(object.URL))
-				defer reader.cancel(nil)
-				_, err := format.CountJSONRows(io.NewSectionReader(reader, 0, object.Size), format.JSONLines, true)
-				assert.NoError(t, err)
+				var output strings.Builder
+				assert.NoError(t, checker.copyWithRetries(object, &output, 0, object.Size))
+				assert.Equal(t, len(rows), output.Len())
 			})
 		}
 		counts.Wait()
-		assert.Less(t, refusalCount.Load(), requestCount.Load()/4)
+		assert.Positive(t, refusalCount.Load())
+		assert.Less(t, requestCount.Load(), int64(4*objectCount))
 	})
 }

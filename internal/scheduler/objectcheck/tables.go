@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -22,13 +21,11 @@ const (
 	shrinkRemedy            = "set AllowShrink (--allow-shrink)"
 )
 
-var errWrongReference = errors.New("its object in the origin is missing or wrong")
-
-// referenceError means that a guard cannot be applied, because another chunk's object is unreadable.
+// referenceError means that a guard cannot be applied, because another chunk is unreadable, in the origin and on the workers.
 // It does not wrap its cause, which would be taken for a fault of the added object.
 type referenceError struct {
 	message string
-	// isDefinite is false if the origin has not answered.
+	// isDefinite is false if the origin or a worker has not answered.
 	isDefinite bool
 }
 
@@ -40,53 +37,42 @@ func IsRefusal(err error) bool {
 	return isContentsError(err) || isUnreadable && unreadable.isDefinite
 }
 
-// readReference returns the zero value for a chunk that never had valid tables. Any error is a *referenceError.
+// readReference is readOriginOrCopies for footers and directories.
 func readReference[Result any](ctx context.Context, c *Checker, reference schedulercore.Reference, remedy string,
 	read func(*io.SectionReader, pb.ChunkFormat) (Result, error),
-) (result Result, err error) {
-	var file *io.SectionReader
-	if reference.HasWrongObject {
-		err = errWrongReference
-	} else if file, err = c.openTables(ctx, reference.Spec); err == nil {
-		result, err = read(file, reference.Spec.GetFormat())
-	}
-	if err == nil || format.IsInvalid(err) && reference.SchemaHash == 0 {
-		return result, nil
-	}
-	return result, newReferenceError(reference, remedy, err)
-}
-
-func newReferenceError(reference schedulercore.Reference, remedy string, err error) *referenceError {
-	kind := origin.GetKind(err)
-	return &referenceError{
-		message: fmt.Sprintf("it cannot be compared with chunk %d:%d; repair that chunk's object, or %s: %s",
-			reference.Spec.GetStart(), reference.Spec.GetEnd(), remedy, err.Error()),
-		isDefinite: reference.HasWrongObject || format.IsInvalid(err) || kind == origin.KindObject || kind == origin.KindAccess,
-	}
+) (Result, error) {
+	spec := reference.Spec
+	return readOriginOrCopies(ctx, c, reference, 0, remedy, func(ctx context.Context) (result Result, _ error) {
+		file, err := c.openTables(ctx, spec)
+		if err != nil {
+			return result, err
+		}
+		return read(file, spec.GetFormat())
+	}, func(file *io.SectionReader) (Result, error) {
+		return read(io.NewSectionReader(newRangeCache(file, file.Size()), 0, file.Size()), spec.GetFormat())
+	})
 }
 
 // CheckTables applies check.Tables to the object of check.Spec, and records what has passed in report.
 func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
-	if check.Spec.GetFormat() == format.JSONLines {
-		err := c.compareTables(ctx, check, nil, nil)
-		report.FootersValid = err == nil
-		return err
-	}
 	object, err := c.openObject(ctx, check.Spec)
 	if err != nil {
 		return err
 	}
+	if check.Spec.GetFormat() == format.JSONLines {
+		// A cached count does not show that the object exists.
+		if err = c.copyWithRetries(object, io.Discard, 0, min(object.Size, 1)); err == nil {
+			err = c.compareTables(ctx, check, nil, nil)
+		}
+		report.FootersValid = err == nil
+		return err
+	}
 	if check.Version != 0 {
-		object.Progress = c.newRateMonitor(check.Version, rateIntervalCycles*c.process.GetSettings().Cycle)
+		object.Progress = c.newRateMonitor(check.Version)
 	}
 	file := openCachedObject(object)
 	tables, chunkFormat := check.Tables, check.Spec.GetFormat()
-	for index := range tables.RemovedSchemas {
-		// An object of equal size would pass for the former one.
-		if isAnyOverwritten(tables.RemovedSchemas[index:index+1], []*pb.ChunkSpec{check.Spec}) {
-			tables.RemovedSchemas[index].HasWrongObject = true
-		}
-	}
+	markOverwritten(tables.RemovedSchemas, []*pb.ChunkSpec{check.Spec})
 	hash, err := c.checkSchema(ctx, tables, func() (format.Schema, error) { return format.ReadSchema(file, chunkFormat) })
 	if err != nil {
 		return err
@@ -110,13 +96,7 @@ func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectChe
 // keep their format, and then to the rows. A Parquet or ZIP chunk in check.Spec needs its file or its description.
 func (c *Checker) compareTables(ctx context.Context, check schedulercore.ObjectCheck, file *io.SectionReader, description *pb.TableDescription) error {
 	addedChunks, removedChunks := check.Tables.AddedChunks, check.Tables.RemovedChunks
-	if isAnyOverwritten(removedChunks, addedChunks) {
-		// Only the catalog still describes such a chunk, and it has no row count. The resolver has compared the bytes of JSON Lines.
-		if shrinkages := check.Tables.CompareBytes(); len(shrinkages) > 0 && check.Spec.GetFormat() != format.JSONLines {
-			return shrinkages[0].BuildError()
-		}
-		return nil
-	}
+	markOverwritten(removedChunks, addedChunks)
 	addedSizes, removedSizes := make([]map[string]int64, len(addedChunks)), make([]map[string]int64, len(removedChunks))
 	reads, readContext := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentTableReads)
@@ -154,19 +134,20 @@ func (c *Checker) compareTables(ctx context.Context, check schedulercore.ObjectC
 	if err := added.CompareWith(removed); err != nil && (check.NeedsRows || !added.IsEmpty()) {
 		return err
 	}
-	return jsonRowComparison{checker: c, check: check, description: description, addedSizes: addedSizes, removedSizes: removedSizes}.compareRows(ctx)
+	return c.compareRows(ctx, check, description, addedSizes, removedSizes)
 }
 
-// isAnyOverwritten reports whether one of added has other bytes at the URL of one of removed.
-func isAnyOverwritten(removed []schedulercore.Reference, added []*pb.ChunkSpec) bool {
+// markOverwritten sets HasWrongObject of each of removed at whose URL one of added has other bytes. An object of equal size would pass for it.
+func markOverwritten(removed []schedulercore.Reference, added []*pb.ChunkSpec) {
 	hashesByURL := map[string]string{}
 	for _, chunk := range added {
 		hashesByURL[chunk.GetUrl()] = chunk.GetSha256()
 	}
-	return slices.ContainsFunc(removed, func(reference schedulercore.Reference) bool {
-		hash, exists := hashesByURL[reference.Spec.GetUrl()]
-		return exists && !strings.EqualFold(hash, reference.Spec.GetSha256())
-	})
+	for index, reference := range removed {
+		if hash, exists := hashesByURL[reference.Spec.GetUrl()]; exists && !strings.EqualFold(hash, reference.Spec.GetSha256()) {
+			removed[index].HasWrongObject = true
+		}
+	}
 }
 
 // readSiblingSizes does not wrap its error, because the sibling's own check classifies that.

@@ -81,7 +81,7 @@ func listRootHolders(version placement.Version) (holders []Holder) {
 	}
 	for replica := range version.Replicas() {
 		if worker := replica.Worker(); isCompleteCopy(replica) && worker.IsConnected() {
-			holders = append(holders, Holder{worker.Name(), worker.GetRoutingAddress(), worker.Route().GetRelays()})
+			holders = append(holders, describeHolder(worker))
 		}
 	}
 	return holders

@@ -51,6 +51,8 @@ func (c *TableCheck) CompareBytes() []replacement.Shrinkage {
 // Reference is a chunk that an addition is compared with.
 type Reference struct {
 	Spec *pb.ChunkSpec
+	// Version is zero for a chunk that is not in the catalog.
+	Version uint64
 	// SchemaHash is zero if it is unknown.
 	SchemaHash uint64
 	// HasWrongObject means that the origin is known to lack its bytes.
@@ -60,7 +62,7 @@ type Reference struct {
 // DescribeReferences returns values that need no lock.
 func DescribeReferences(versions []catalog.Version) (references []Reference) {
 	for _, version := range versions {
-		references = append(references, Reference{version.ToSpec(), version.SchemaHash(), version.Object() == catalog.ObjectWrong})
+		references = append(references, Reference{version.ToSpec(), version.ID(), version.SchemaHash(), version.Object() == catalog.ObjectWrong})
 	}
 	return references
 }

@@ -3,6 +3,7 @@ package schedulercore
 import (
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -142,11 +143,15 @@ func (l *leader) needsPendingContents(task *objectTask) bool {
 	return version.Phase() == catalog.Pending && (!version.HasRoot() || l.needsObjectHash(version) || task.listMissingValidations()&validationOfSHA256 != 0)
 }
 
+// maxShortCountBytes is the largest version whose count of JSON rows does not queue behind the hashes of other changes.
+const maxShortCountBytes = 16 << 20
+
 func (l *leader) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
 	needsRoot := version.NeedsRoot()
 	missing := task.listMissingValidations()
-	readsWholeObject := l.needsPendingContents(task) || missing&validationOfJSONTables != 0
+	isLongCount := missing&validationOfFooters != 0 && version.NeedsRowCheck() && version.Format() != format.Parquet && version.Size() > maxShortCountBytes
+	readsWholeObject := l.needsPendingContents(task) || missing&validationOfJSONTables != 0 || isLongCount
 	switch {
 	case readsWholeObject && version.Change().IsBulk():
 		return checkBulkContents

@@ -769,8 +769,10 @@ type CheckChunksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if an object could not be read.
 	UncheckedReason string `protobuf:"bytes,1,opt,name=unchecked_reason,json=uncheckedReason,proto3" json:"unchecked_reason,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The only reason is that rows are still being counted. A repeated request continues those counts.
+	IsCounting    bool `protobuf:"varint,2,opt,name=is_counting,json=isCounting,proto3" json:"is_counting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckChunksResponse) Reset() {
@@ -808,6 +810,13 @@ func (x *CheckChunksResponse) GetUncheckedReason() string {
 		return x.UncheckedReason
 	}
 	return ""
+}
+
+func (x *CheckChunksResponse) GetIsCounting() bool {
+	if x != nil {
+		return x.IsCounting
+	}
+	return false
 }
 
 type GetChunkURLRequest struct {
@@ -5254,9 +5263,11 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a@\n" +
 	"\x12JsonRowCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"a\n" +
 	"\x13CheckChunksResponse\x12)\n" +
-	"\x10unchecked_reason\x18\x01 \x01(\tR\x0funcheckedReason\".\n" +
+	"\x10unchecked_reason\x18\x01 \x01(\tR\x0funcheckedReason\x12\x1f\n" +
+	"\vis_counting\x18\x02 \x01(\bR\n" +
+	"isCounting\".\n" +
 	"\x12GetChunkURLRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"'\n" +
 	"\x13GetChunkURLResponse\x12\x10\n" +
