@@ -11,7 +11,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // requireDamagedTableIsRefused publishes rowCount rows, of which the first differs from the table's checksum.
@@ -35,6 +34,5 @@ func TestPublishedZipTableWithAWrongChecksumIsRefused(t *testing.T) {
 }
 
 func TestLargePublishedZipTableWithAWrongChecksumIsRefused(t *testing.T) {
-	testenv.ExpectFailure(t, "the damaged row was served")
 	requireDamagedTableIsRefused(t, 50_000)
 }

@@ -3,7 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
+	"io"
 	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -23,35 +23,35 @@ func newDirectoryCache() *directoryCache {
 	return cache
 }
 
-// maxVerifiedTableSize is the largest table that a gateway reads whole before it serves any of it, which takes
-// about as long as one range. For a larger one, a selective query could not afford that.
-const maxVerifiedTableSize = 1 << 20
+// maxDownloadedTableSize is the largest table that a gateway reads whole at once, which takes about
+// as long as one range. For a larger one, it first asks the workers for the CRC-32.
+const maxDownloadedTableSize = 1 << 20
 
 type tableIdentity struct {
-	root   [32]byte
-	offset int64
+	root         [32]byte
+	offset, size int64
 }
 
 // verifiedTableSet lets all requests for a table share one check of its checksum.
 type verifiedTableSet struct {
-	// verdicts holds nil for a table that matches, and otherwise its format.ErrInvalidZip.
-	verdicts *lru.Cache[tableIdentity, error]
-	reads    readLocks[tableIdentity]
+	// checksums also has those of prefixes, so that the next request continues an interrupted read.
+	checksums *lru.Cache[tableIdentity, format.RunningChecksum]
+	reads     readLocks[tableIdentity]
 }
 
 func newVerifiedTableSet() *verifiedTableSet {
-	verdicts, _ := lru.New[tableIdentity, error](maxCachedDirectories) // The size is positive.
-	return &verifiedTableSet{verdicts: verdicts}
+	checksums, _ := lru.New[tableIdentity, format.RunningChecksum](maxCachedDirectories) // The size is positive.
+	return &verifiedTableSet{checksums: checksums}
 }
 
 // verifyTable repeats a check that v0.4.0 did not make at the publication. It is safe for concurrent use.
 func (e *exchange) verifyTable(ctx context.Context, chunk *router.Chunk, table format.Table) error {
-	tables, identity := e.server.verifiedTables, tableIdentity{chunk.Root, table.Offset}
-	if table.Checksum == 0 || table.Size == 0 || table.Size > maxVerifiedTableSize {
+	tables, identity := e.server.verifiedTables, tableIdentity{chunk.Root, table.Offset, table.Size}
+	if table.Checksum == 0 || table.Size == 0 {
 		return nil
 	}
-	if verdict, isCached := tables.verdicts.Get(identity); isCached {
-		return verdict
+	if checksum, _ := tables.checksums.Get(identity); checksum.Size == table.Size {
+		return table.CompareChecksum(checksum.Value)
 	}
 	lockContext, cancel := context.WithDeadline(ctx, e.query.Deadline())
 	defer cancel()
@@ -60,18 +60,25 @@ func (e *exchange) verifyTable(ctx context.Context, chunk *router.Chunk, table f
 		return cmp.Or[error](ctx.Err(), newProblem(codeQueryTimeout, "earlier reads of table %q of version %d took all of max_query_duration", table.Name, chunk.Version))
 	}
 	defer unlock()
-	if verdict, isCached := tables.verdicts.Get(identity); isCached {
-		return verdict
+	checksum, _ := tables.checksums.Get(identity)
+	if checksum.Size == 0 && table.Size > maxDownloadedTableSize {
+		// A worker's statement has no proof, so only the gateway's own read can refuse a table.
+		if stated, err := e.query.FetchChecksum(lockContext, chunk, table.Offset, table.Size); err == nil && stated == table.Checksum {
+			checksum = format.RunningChecksum{Value: stated, Size: table.Size}
+		}
 	}
-	content, err := e.query.OpenBytes(ctx, chunk, table.Offset, table.Size)
-	if err != nil {
-		return err
+	defer func() { tables.checksums.Add(identity, checksum) }()
+	if checksum.Size < table.Size {
+		content, err := e.query.OpenBytes(ctx, chunk, table.Offset+checksum.Size, table.Size-checksum.Size)
+		if err != nil {
+			return err
+		}
+		defer content.Close()
+		if _, err := io.Copy(&checksum, content); err != nil {
+			return err
+		}
 	}
-	defer content.Close()
-	if err = table.VerifyChecksum(content); err == nil || errors.Is(err, format.ErrInvalidZip) {
-		tables.verdicts.Add(identity, err)
-	}
-	return err
+	return table.CompareChecksum(checksum.Value)
 }
 
 // listTables reads the directory of a ZIP chunk from a worker, unless it is cached. It is safe for concurrent use.

@@ -8,8 +8,10 @@
 
 **Fix.** Publishers and workers check every CRC, and refuse bytes before or after an archive. A scan checks each page that it loads. A gateway refuses the tables of concatenated archives that an earlier release has published. It reads a table of up to 1 MiB whole at its first use, and checks its CRC.
 
-**Remains.** A larger table that v0.4.0 published with a wrong CRC is served. A CRC covers all bytes, and nothing tells a gateway which chunks were checked, so every gateway would download every table whole after each start: 50 s for 500 MB from one worker, before a query of one row. A fix needs a flag in the catalog and the snapshots, which the leader sets after a background read. That was not built.
+For a larger table, it asks a holder for the CRC, or chains those of the parts. A worker that has validated the copy at its download marks its metadata, and answers from the directory. For a copy from an earlier release it reads the table once after each start. If the answer differs, or no worker gives one, the gateway reads the table itself, and continues after a timeout where it stopped. So no worker can make it refuse a valid table. A worker that lies can only leave a damaged table served as it was published.
 
-**Cost.** A validation reads a ZIP file, or a Parquet file whose first column has checksums, a second time.
+**Rejected.** A read of every table by every gateway after each start: 50 s for 500 MB from one worker, before a query of one row.
 
-**Tests.** `TestPageWithAWrongChecksumIsRefused`, `TestParquetThatContradictsItselfIsInvalid`, `TestDamagedOrConcatenatedZipIsInvalid`, `TestPublishedZipServesAllOfItsRowsOrNone`, `TestPublishedZipTableWithAWrongChecksumIsRefused`, `TestEveryPathRefusesAFileThatContradictsItself`. `TestLargePublishedZipTableWithAWrongChecksumIsRefused` is expected to fail.
+**Cost.** A validation reads a ZIP file, or a Parquet file whose first column has checksums, a second time. The first use of a large table on a gateway takes one more request. While its holders run v0.4.0, it takes a download of the table.
+
+**Tests.** `TestPageWithAWrongChecksumIsRefused`, `TestParquetThatContradictsItselfIsInvalid`, `TestDamagedOrConcatenatedZipIsInvalid`, `TestPublishedZipServesAllOfItsRowsOrNone`, `TestPublishedZipTableWithAWrongChecksumIsRefused`, `TestEveryPathRefusesAFileThatContradictsItself`, `TestLargePublishedZipTableWithAWrongChecksumIsRefused`, `TestLargeZipTableIsServedWhateverTheWorkersStateAsItsChecksum`, `TestRangeOfALargeZipTableNeedsNoDownloadOfTheTable`, `TestChecksumIsThatOfTheStoredBytes`.

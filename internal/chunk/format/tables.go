@@ -50,13 +50,20 @@ func (t Table) Open(chunk io.ReaderAt) *io.SectionReader {
 	return io.NewSectionReader(chunk, t.Offset, t.Size)
 }
 
-// VerifyChecksum reads content, which has the table's bytes, to its end.
-func (t Table) VerifyChecksum(content io.Reader) error {
-	hash := crc32.NewIEEE()
-	if _, err := io.Copy(hash, content); err != nil {
-		return err
-	}
-	if hash.Sum32() != t.Checksum {
+// RunningChecksum is an io.Writer that extends Value, the CRC-32 of Size bytes.
+type RunningChecksum struct {
+	Value uint32
+	Size  int64
+}
+
+func (c *RunningChecksum) Write(data []byte) (int, error) {
+	c.Value, c.Size = crc32.Update(c.Value, crc32.IEEETable, data), c.Size+int64(len(data))
+	return len(data), nil
+}
+
+// CompareChecksum takes the CRC-32 of the table's bytes.
+func (t Table) CompareChecksum(actual uint32) error {
+	if actual != t.Checksum {
 		return fmt.Errorf("%w: file %q differs from its checksum", ErrInvalidZip, t.GetFileName())
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"slices"
@@ -154,6 +155,9 @@ func (w *Worker) serveChunk(writer *faultyWriter, request *http.Request, chunk *
 	case workerapi.RowsProofSuffix:
 		start := cmp.Or(getParameter(workerapi.StartParameter), max(0, rowsStart-RowSize-1))
 		_ = proof.EncodeWithRange(&answer, data, tree, data.Size(), start, min(data.Size(), rowsEnd+RowSize))
+	case workerapi.ChecksumSuffix:
+		covered := stored.data[getParameter(workerapi.StartParameter):getParameter(workerapi.EndParameter)]
+		answer.Write(binary.BigEndian.AppendUint32(nil, crc32.Update(uint32(getParameter(workerapi.SeedParameter)), crc32.IEEETable, covered)))
 	case workerapi.QuerySuffix:
 		writer.Header().Set("Content-Type", request.Header.Get("Accept"))
 		_, _ = writer.Write(stored.data)

@@ -116,6 +116,7 @@ func (d *digest) finish(version uint64, file io.ReaderAt) (*metadata, []byte, er
 	}
 	sum := [sha256.Size]byte(d.sha256.Sum(nil))
 	described := &metadata{Copy: Copy{version, d.size}, sha256: sum, blockSize: d.blockSize, checksums: d.checksums, index: result.Index}
+	described.hasValidTables = err == nil && result.Format == format.Zip
 	return described, encodeTree(sum, root, nodes), nil
 }
 

@@ -13,11 +13,13 @@ import (
 )
 
 // A metadata file is two records, each followed by its CRC-32C: the header, and
-// a body with the block checksums, the index entries and the key field.
+// a body with the block checksums, the index entries and the key field. Without an index,
+// validTablesMarker can take the key field's position, where earlier releases ignore it.
 const (
-	metadataMagic = 0x314d5343 // "CSM1"
-	checksumSize  = 4
-	entrySize     = 24
+	metadataMagic     = 0x314d5343 // "CSM1"
+	checksumSize      = 4
+	validTablesMarker = "valid-tables"
+	entrySize         = 24
 
 	minBlockSize = 4 << 10
 	maxBlockSize = 64 << 10
@@ -53,6 +55,8 @@ type metadata struct {
 	checksums []byte
 	// index is nil for an opaque chunk.
 	index *rows.Index
+	// hasValidTables means that the copy is a ZIP chunk whose tables match their checksums.
+	hasValidTables bool
 }
 
 func chooseBlockSize(size int64) int64 {
@@ -81,6 +85,9 @@ func (m *metadata) encode() []byte {
 		for _, value := range [...]int64{entry.Key, entry.FileOffset, entry.RowOffset} {
 			data = binary.LittleEndian.AppendUint64(data, uint64(value))
 		}
+	}
+	if m.hasValidTables {
+		data = append(data, validTablesMarker...)
 	}
 	// The body's checksum covers the header too, which binds it to the version.
 	return appendChecksum(append(data, index.KeyField...))
@@ -115,6 +122,7 @@ func decodeMetadata(data []byte, version uint64) (*metadata, error) {
 	}
 	result := &metadata{Copy: Copy{version, head.Size}, sha256: head.SHA256, blockSize: int64(head.BlockSize), checksums: slices.Clone(data[headerSize:entriesOffset])}
 	if !head.HasRows {
+		result.hasValidTables = string(data[keyFieldOffset:]) == validTablesMarker
 		return result, nil
 	}
 	result.index = &rows.Index{

@@ -201,6 +201,9 @@ func (p *Pin) Size() int64 { return p.reader.Size }
 // Index returns the key index, which is nil for an opaque chunk.
 func (p *Pin) Index() *rows.Index { return p.reader.index }
 
+// HasValidTables reports whether this release has checked the copy as a ZIP chunk, with the checksums of its tables.
+func (p *Pin) HasValidTables() bool { return p.reader.hasValidTables }
+
 // WriteRange writes the bytes [offset, end) to output.
 func (p *Pin) WriteRange(output io.Writer, offset, end int64) error {
 	return p.store.recordFailure(p.entry, p.reader.readRange(offset, end, func(data []byte) error {

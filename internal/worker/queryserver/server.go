@@ -53,6 +53,7 @@ type Server struct {
 	engine        *engine
 	counters      counters
 	responses     responseTable
+	checksums     *checksumTable
 	startedAt     time.Time
 }
 
@@ -70,7 +71,7 @@ func newStatusError(status int, format string, arguments ...any) error {
 
 // New returns a Server, or an error that names the invalid part of config.
 func New(config Config) (*Server, error) {
-	server := &Server{config: config, startedAt: time.Now()}
+	server := &Server{config: config, checksums: newChecksumTable(), startedAt: time.Now()}
 	if config.UploadLimit < 0 || config.QueryCapacity < 0 {
 		return nil, fmt.Errorf("upload limit %g and query capacity %g must not be negative", config.UploadLimit, config.QueryCapacity)
 	}
@@ -147,6 +148,8 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 		return version, serveProof(response, pin, workerapi.ProofRequest{Kind: workerapi.BytesProof, Version: version})
 	case workerapi.RowsProofSuffix:
 		return version, serveProof(response, pin, workerapi.ProofRequest{Kind: workerapi.RowsProof, Version: version})
+	case workerapi.ChecksumSuffix:
+		return version, s.checksums.serveChecksum(response, pin)
 	case workerapi.QuerySuffix:
 		return version, s.serveEngineQuery(response, pin, version)
 	default:
@@ -154,7 +157,7 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 	}
 }
 
-var routeSuffixes = []string{"", workerapi.ProofSuffix, workerapi.RowsProofSuffix, workerapi.QuerySuffix}
+var routeSuffixes = []string{"", workerapi.ProofSuffix, workerapi.RowsProofSuffix, workerapi.ChecksumSuffix, workerapi.QuerySuffix}
 
 func parseRoute(request *http.Request) (version uint64, suffix string, err error) {
 	if request.URL.Path == workerapi.InventoryPath {
