@@ -128,6 +128,8 @@ type Core struct {
 	leadingVersions [2]uint64
 
 	testedWorkers []*testedWorker
+	// testFailureRate is the moving average of the failures of randomly drawn tests.
+	testFailureRate float64
 	// testReadsAt is the earliest time for the next test reads.
 	testReadsAt time.Duration
 }

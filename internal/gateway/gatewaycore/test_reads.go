@@ -17,9 +17,13 @@ const (
 	maxRetestsPerHeartbeat = 8
 	// A test read outlasts every read that is queued before it.
 	testReadAttemptTimeouts = 2
-	// A worker's score is its failed tests minus its passed ones, since that was last zero. A test counts once
-	// more for each attempt timeout that it lasts. maxTestScore bounds the tests that clear a recovered worker.
-	failingTestScore, maxTestScore = 4, 8
+	// passesToClear is the number of consecutive tests that clear a recovered worker.
+	passesToClear = 5
+	// These limit testedWorker.halfScore and thirdScore.
+	maxHalfScore, maxThirdScore = 8, 12
+	// Core.testFailureRate averages about testRateWindow tests. From maxCommonFailureRate on, the gateway's
+	// own link is the likelier cause of occasional failures, and thirdScore is ignored.
+	testRateWindow, maxCommonFailureRate = 32, 0.25
 	// maxSuspectedWorkers bounds Core.testedWorkers, and so a report.
 	maxSuspectedWorkers = 256
 )
@@ -45,17 +49,40 @@ const (
 	TestNotMade
 )
 
+// testScore is the weight of a worker's failed tests minus its passed ones, since that was last zero.
+type testScore struct {
+	value int
+	// positiveSince is the start of the test that raised value from zero.
+	positiveSince time.Duration
+	isFailing     bool
+}
+
+func (s *testScore) addPass(maxValue int) {
+	s.value = max(s.value-1, 0)
+	s.isFailing = s.isFailing && s.value > maxValue-passesToClear
+}
+
+func (s *testScore) addFailure(weight, maxValue int, startedAt, maxPositiveSince time.Duration) {
+	if s.value == 0 {
+		s.positiveSince = startedAt
+	}
+	s.value = min(s.value+weight, maxValue)
+	s.isFailing = s.value > maxValue-passesToClear && s.positiveSince <= maxPositiveSince
+}
+
 // testedWorker is a worker with a running test, a positive score, or an unanswered read.
 type testedWorker struct {
 	id uint32
 	// version is read by its next test.
 	version uint64
-	score   int
-	// positiveSince is the start of the test that raised score from zero.
-	positiveSince time.Duration
+	// halfScore rises if over half of the tests fail, and a test counts once more for each attempt timeout
+	// that it lasts. thirdScore counts each failure twice, so it rises if over a third fail.
+	halfScore, thirdScore testScore
 	// startedAt is the start of its last test, and scoredAt the end of the last that was made.
-	startedAt, scoredAt  time.Duration
-	isRunning, isFailing bool
+	startedAt, scoredAt time.Duration
+	isRunning           bool
+	// isDrawn means that its next result is a random sample of the fleet's.
+	isDrawn bool
 }
 
 // findTestedWorker returns nil if the worker has no entry.
@@ -101,7 +128,11 @@ func (c *Core) startTestReads(now time.Duration) {
 		return !entry.isRunning && now-entry.scoredAt > c.settings.RepairDelay+timeout
 	})
 	if chunk := c.current.DrawVersion(c.random); chunk != nil && len(chunk.Replicas) > 0 {
-		c.requestTest(chunk.Replicas[c.random.IntN(len(chunk.Replicas))], chunk.Version, now)
+		id := chunk.Replicas[c.random.IntN(len(chunk.Replicas))]
+		c.requestTest(id, chunk.Version, now)
+		if entry := c.findTestedWorker(id); entry != nil {
+			entry.isDrawn = true
+		}
 	}
 	slices.SortStableFunc(c.testedWorkers, func(a, b *testedWorker) int { return cmp.Compare(a.startedAt, b.startedAt) })
 	remainingCount := 1 + maxRetestsPerHeartbeat
@@ -124,27 +155,33 @@ func (c *Core) TestReadFinished(workerID uint32, result TestResult, now time.Dur
 	switch result {
 	case TestNotMade:
 	case TestPassed:
-		entry.score, entry.scoredAt = entry.score-1, now
-		entry.isFailing = entry.isFailing && entry.score >= failingTestScore
+		c.recordTestResult(entry, 0, now)
+		entry.halfScore.addPass(maxHalfScore)
+		entry.thirdScore.addPass(maxThirdScore)
 	case TestFailed:
 		if c.findTestableChunk(workerID, entry.version) == nil {
 			// The leader knows of the worker's silence, or of its lost copy.
 			break
 		}
-		if entry.score == 0 {
-			entry.positiveSince = entry.startedAt
-		}
-		entry.score, entry.scoredAt = min(entry.score+1+int((now-entry.startedAt)/c.settings.AttemptTimeout()), maxTestScore), now
-		entry.isFailing = entry.score >= failingTestScore && now-entry.positiveSince >= c.settings.RepairDelay
+		c.recordTestResult(entry, 1, now)
+		entry.halfScore.addFailure(1+int((now-entry.startedAt)/c.settings.AttemptTimeout()), maxHalfScore, entry.startedAt, now-c.settings.RepairDelay)
+		entry.thirdScore.addFailure(2, maxThirdScore, entry.startedAt, now-c.settings.RepairDelay)
 	}
-	if entry.score <= 0 {
+	if entry.halfScore.value+entry.thirdScore.value == 0 {
 		c.testedWorkers = slices.DeleteFunc(c.testedWorkers, func(other *testedWorker) bool { return other == entry })
 	}
 }
 
+func (c *Core) recordTestResult(entry *testedWorker, failureCount float64, now time.Duration) {
+	if entry.isDrawn {
+		c.testFailureRate += (failureCount - c.testFailureRate) / testRateWindow
+	}
+	entry.scoredAt, entry.isDrawn = now, false
+}
+
 func (c *Core) listFailedTestReads() (failures []*pb.WorkerFault) {
 	for _, entry := range c.testedWorkers {
-		if entry.isFailing {
+		if entry.halfScore.isFailing || entry.thirdScore.isFailing && c.testFailureRate < maxCommonFailureRate {
 			failures = append(failures, &pb.WorkerFault{Worker: entry.id, Version: entry.version})
 		}
 	}

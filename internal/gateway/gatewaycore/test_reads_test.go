@@ -10,7 +10,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -80,7 +79,6 @@ func TestOnlyAWorkerThatFailsMostTestReadsForTheRepairDelayIsReported(t *testing
 }
 
 func TestWorkerThatFailsHalfOfItsTestReadsIsReported(t *testing.T) {
-	testenv.ExpectFailure(t, "no report names the worker")
 	assert.Positive(t, newTestReadHarness(t).answerTestReads(time.Hour, 0, failTests(1, 2)), "no report names the worker")
 }
 

@@ -32,7 +32,7 @@ func (l *leader) explainTestFailures(worker placement.Worker, now time.Duration)
 	if 2*reporterCount <= gatewayCount {
 		return ""
 	}
-	return fmt.Sprintf("it has failed most test reads of %d of %d gateways for %s, last for version %d", reporterCount, gatewayCount, l.settings.RepairDelay, record.accusedVersion)
+	return fmt.Sprintf("it has failed too many test reads of %d of %d gateways for %s, last for version %d", reporterCount, gatewayCount, l.settings.RepairDelay, record.accusedVersion)
 }
 
 // haveAllGatewaysReported is false at the start of a term, while verdicts may be missing.

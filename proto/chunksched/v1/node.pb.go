@@ -3014,7 +3014,7 @@ type GatewayReport struct {
 	UnservedVersions []uint64 `protobuf:"varint,16,rep,packed,name=unserved_versions,json=unservedVersions,proto3" json:"unserved_versions,omitempty"`
 	// Workers that the gateway cannot connect to, repeated until it can. They start the schedulers' probes.
 	ProbeRequests []uint32 `protobuf:"varint,18,rep,packed,name=probe_requests,json=probeRequests,proto3" json:"probe_requests,omitempty"`
-	// Workers that have failed most test reads for repair_delay, repeated while they do.
+	// Workers that have failed too many test reads for repair_delay, repeated while they do.
 	FailedTestReads []*WorkerFault `protobuf:"bytes,160,rep,name=failed_test_reads,json=failedTestReads,proto3" json:"failed_test_reads,omitempty"`
 	// Set by the receiving scheduler: the gateway's release cannot read parts.
 	LacksParts bool `protobuf:"varint,190,opt,name=lacks_parts,json=lacksParts,proto3" json:"lacks_parts,omitempty"`
