@@ -10,6 +10,6 @@
 
 **Cost.** One field of command version 5. While a scheduler of v0.4.0 remains, such a drain waits for the worker's return.
 
-**Open.** A worker that has been unreachable since the last recovery has no recorded inventory, so its drain does not end while it runs, even if every chunk has its floor elsewhere. The drain of a stopped worker ends with its removal, after 30 repair delays.
+**Second fix.** A worker that has been unreachable since the last recovery has no recorded inventory, so its drain did not end while it ran. Its reports do name its copies. The leader now sets `was_reconciled` once each visible one has its floor elsewhere, and no snapshot from before the recovery is retained. If the report is truncated, every chunk needs its floor. The drain of a stopped worker ends with its removal, after 30 repair delays.
 
-**Tests.** `TestDrainOfADeadWorkerEndsIfItWasReconciledInThisEpoch`, `TestLeaveOfADeadWorkerEndsIfItWasReconciledInThisEpoch`. `TestDrainOfAnAbsentWorkerWithoutAnInventoryEndsWithItsRemoval` covers the stopped worker, and `TestDrainOfAnUnreachableWorkerWithoutAnInventoryEnds` is expected to fail.
+**Tests.** `TestDrainOfADeadWorkerEndsIfItWasReconciledInThisEpoch`, `TestLeaveOfADeadWorkerEndsIfItWasReconciledInThisEpoch`. `TestDrainOfAnAbsentWorkerWithoutAnInventoryEndsWithItsRemoval` covers the stopped worker, and `TestDrainOfAnUnreachableWorkerWithoutAnInventoryEnds` and `TestDrainOfAnUnreachableWorkerWaitsForTheFloorOfItsCopies` the running one.

@@ -12,4 +12,6 @@
 
 **Tests.** `TestDrainReplacesAnAdoptedCopyDuringAMigration`, `TestDrainLeavesTheSpaceForLaterAdoptions`, `TestDrainEndsAfterAMigration`.
 
-**Open.** The retired copies stay until `migration finish` (`TestDrainEndsDuringAMigration`, expected to fail). Dropping them was not tried: it would break the promise that a migration deletes nothing. A chunk below its floor keeps its draining holder, which only the download of the whole floor would release.
+**Second fix.** The retired copies still stayed until `migration finish`, and a chunk below its floor kept its draining holder. A draining worker is now exempt from both rules of a migration. Its chunks download their whole floor. From command version 5 on, its retired copies are deleted after the retention, unless a pending version lacks its floor or `pause deletions` is set. The pause protects copies that an import may still adopt, and a draining worker's are about to leave anyway; an adopted original is never deleted.
+
+That costs up to a floor of downloads for each such chunk. Tests: `TestDrainEndsDuringAMigration`, `TestDrainOfAChunkBelowItsFloorEndsDuringAMigration`, `TestMigrationDeletesOnlyDrainedCopiesAndObeysThePause`, `TestMigrationKeepsADrainingCopyThatNoWorkerCanReplace`.

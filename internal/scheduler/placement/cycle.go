@@ -165,6 +165,9 @@ func (s *State) applyWorkerOperation(operation *pb.Operation, worker Worker) boo
 	case kind == OpReconcileWorker && isCurrent && worker.liveness != Dead && operation.GetApplied() >= worker.lastRemoval:
 		s.touchStatus(worker)
 		worker.reconciled = true
+	case kind == OpReconcileWorker && isCurrent && worker.liveness == Dead && worker.draining && s.CommandVersion() >= 5:
+		s.touchStatus(worker)
+		worker.wasReconciled = true
 	default:
 		return false
 	}

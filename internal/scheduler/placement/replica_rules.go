@@ -105,7 +105,7 @@ func (s *State) CanDrop(version Version, replica Replica, expiredNumber uint64) 
 	isInventorySufficient := replica.Worker().reconciled || version.Dataset().IsZero()
 	isSurplusCopy := replica.State() == Retired && (version.Phase() != catalog.Visible || version.hasListedFloor())
 	hasRetentionEnded := !s.IsFormerHistoryRetained(expiredNumber) && replica.Since() <= expiredNumber || s.hasExpiredSinceRecovery(version, expiredNumber)
-	return isSurplusCopy && isInventorySufficient && !s.Settings().AreDeletionsPaused() && hasRetentionEnded && replica.Since() <= s.watermark
+	return isSurplusCopy && isInventorySufficient && !s.isDeletionPaused(version, replica.Worker()) && hasRetentionEnded && replica.Since() <= s.watermark
 }
 
 // hasListedFloor counts one copy of each part as a replica.

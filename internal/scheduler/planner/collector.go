@@ -20,11 +20,11 @@ type Collector struct {
 	retired  keyqueue.Queue[uint64, retiredCopy]
 	replaced keyqueue.Queue[uint64, placement.Version]
 	// retries and expiryRetries hold what was due, until it is seen to be done.
-	retries        keyqueue.Timers[retiredCopy]
-	expiryRetries  []placement.Version
-	expired        expiredCopies
-	inUse          []copyInUse
-	nextJoinScanAt time.Duration
+	retries                         keyqueue.Timers[retiredCopy]
+	expiryRetries                   []placement.Version
+	expired                         expiredCopies
+	inUse                           []copyInUse
+	nextJoinScanAt, nextDrainScanAt time.Duration
 }
 
 type retiredCopy struct {
@@ -80,7 +80,10 @@ func (c *Collector) Plan(step *Step) {
 	}
 	c.expireVersions(step)
 	c.joinBelowFloor(step)
-	if c.state.Settings().AreDeletionsPaused() {
+	if current := c.state.Settings(); current.AreDeletionsPaused() {
+		if !current.PauseDeletions {
+			c.collectDrainedCopies(step)
+		}
 		return
 	}
 	c.dropUnusedCopies(step)
@@ -169,17 +172,20 @@ func (c *Collector) dropUnlessInUse(step *Step, entry retiredCopy) {
 }
 
 func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
-	version, worker := entry.version, entry.worker
-	replica := entry.findReplica()
-	if replica.IsZero() {
-		return
+	if replica := entry.findReplica(); !replica.IsZero() {
+		c.retries.Push(step.Now+c.state.Settings().SilenceTimeout(), entry)
+		c.collectCopy(step, entry.version, replica)
 	}
-	c.retries.Push(step.Now+c.state.Settings().SilenceTimeout(), entry)
+}
+
+// collectCopy takes a retired copy whose retention has ended.
+func (c *Collector) collectCopy(step *Step, version placement.Version, replica placement.Replica) {
+	worker := replica.Worker()
 	operation := &pb.Operation{Version: version.ID(), Worker: worker.ID(), Incarnation: worker.Incarnation()}
 	switch {
 	case worker.Liveness() == placement.Dead && isRetained(version, replica):
 		operation.Kind = placement.OpForget
-		c.rememberExpiredCopy(entry, step.Now)
+		c.rememberExpiredCopy(retiredCopy{version, worker, replica.Since()}, step.Now)
 	case isNeededRoute(version, replica, step.ExpiredNumber):
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):

@@ -154,7 +154,7 @@ func (d *dispatcher) serveDemand(task *task, reason pb.Reason, freeSeconds float
 		}
 		task.reviewedIn, task.planned = d.StepCount, nil
 	}
-	if version.Phase() != catalog.Visible && !d.tasks.isRepairable(version) && (task.change == nil || !task.change.isStarted || d.changes.awaitsAdoption(task, reason)) {
+	if version.Phase() != catalog.Visible && !d.tasks.isRepairable(version) && (task.change == nil || !task.change.isStarted || d.changes.awaitsAdoption(task)) {
 		return demandEnded
 	}
 	c := d.tasks.classifyReplicas(task)

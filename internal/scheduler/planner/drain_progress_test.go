@@ -209,7 +209,6 @@ func TestDrainReplacesAnAdoptedCopyDuringAMigration(t *testing.T) {
 }
 
 func TestDrainEndsDuringAMigration(t *testing.T) {
-	testenv.ExpectFailure(t, "the drained worker has copies")
 	_, holder := newDrainDuringMigration(t)
 	assert.Zero(t, holder.Usage().UsedBytes, "the drained worker has copies")
 }

@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // During a migration, an imported chunk gets its floor only by adoption, because a
@@ -18,10 +16,32 @@ func (t *changeTracker) isAdoptionOnly(task *task) bool {
 	return task.change != nil && t.State.IsAdoptionOnly(task.change.change)
 }
 
-// awaitsAdoption reports whether a migration withholds the downloads for deficit. A version
-// with the deficit drain has its floor, so its draining holder is replaced as a visible version's is.
-func (t *changeTracker) awaitsAdoption(task *task, deficit pb.Reason) bool {
-	return deficit != priority.Drain && t.isAdoptionOnly(task)
+// awaitsAdoption reports whether a migration withholds the version's downloads. It does not
+// if the version has a draining holder, which only a floor on other workers releases.
+func (t *changeTracker) awaitsAdoption(task *task) bool {
+	return t.isAdoptionOnly(task) && !task.version.HasReplica(func(replica placement.Replica) bool {
+		return replica.State() == placement.Confirmed && replica.Worker().IsDraining() && replica.Worker().IsEligible()
+	})
+}
+
+// collectDrainedCopies lets drains end during a migration, which pauses all other deletions.
+func (c *Collector) collectDrainedCopies(step *Step) {
+	if step.Now < c.nextDrainScanAt || c.state.IsFormerHistoryRetained(step.ExpiredNumber) {
+		return
+	}
+	c.nextDrainScanAt = step.Now + c.state.Settings().SilenceTimeout()
+	for worker := range c.state.Workers() {
+		if !worker.IsDraining() {
+			continue
+		}
+		for version := range worker.Versions() {
+			replica := version.FindReplica(worker)
+			isDue := replica.State() == placement.Retired && replica.Since() <= min(step.ExpiredNumber, c.state.Watermark())
+			if isDue && !step.IsFull() && !isInUse(version, step) {
+				c.collectCopy(step, version, replica)
+			}
+		}
+	}
 }
 
 // hasRetiredCopy reports whether a connected worker has a copy that the change can adopt.

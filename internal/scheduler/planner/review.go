@@ -86,7 +86,7 @@ func (v *reviewer) review(task *task) {
 	switch {
 	case isSuspended:
 		task.queuedAs = priority.None
-	case reason != priority.None && v.changes.awaitsAdoption(task, reason):
+	case reason != priority.None && v.changes.awaitsAdoption(task):
 		task.queuedAs, task.waitingReason = priority.None, migrationReason
 	case reason != priority.None:
 		if task.waitingReason == migrationReason {
@@ -248,7 +248,7 @@ func (v *reviewer) reuseRetiredCopies(task *task, c *replicaSummary, isDraining 
 		switch {
 		case reason == priority.None:
 			return
-		case worker.IsDraining() && reason != priority.Unavailable && !v.changes.awaitsAdoption(task, reason):
+		case worker.IsDraining() && reason != priority.Unavailable && (reason == priority.Drain || !v.changes.isAdoptionOnly(task)):
 			// A listing would restart its retention. It is not dropped while the version is below its floor.
 			continue
 		case !priority.IsEmergency(reason) && (!addsOperator || version.Phase() == catalog.Visible && v.tasks.isUnreliable(task, worker)):

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
@@ -31,9 +30,7 @@ func TestDrainOfAnAbsentWorkerWithoutAnInventoryEndsWithItsRemoval(t *testing.T)
 	require.True(t, h.getRecord(3).IsZero())
 }
 
-// The bug is open; see journal/bugs/drain-of-dead-worker-after-recovery.md.
 func TestDrainOfAnUnreachableWorkerWithoutAnInventoryEnds(t *testing.T) {
-	testenv.ExpectFailure(t, "the drain has not ended")
 	h := recoverWithoutDrainingWorker(t)
 	h.workers[3].isUnregistered = true
 	for range 180 {
@@ -55,4 +52,22 @@ func TestDrainOfAnUnreachableWorkerWithoutAnInventoryEnds(t *testing.T) {
 		}
 	}
 	t.Fatal("the drain has not ended in three hours, although the chunk has its floor on other workers")
+}
+
+func TestDrainOfAnUnreachableWorkerWaitsForTheFloorOfItsCopies(t *testing.T) {
+	h := newServingHarness(t)
+	h.apply(placement.NewEffectCommand(catalog.NewDrainEffect("worker-2", true)))
+	h.recoverFromState(h.machine.State())
+	h.workers[2].isSilent = true
+	h.restartWithCopies(0, 2, 1)
+	h.runFor(5 * time.Minute)
+	h.restartInEpoch(2, 0)
+	h.workers[2].isUnreachable = true
+	h.reportCopies(2, 1)
+	h.runFor(h.machine.State().Retention() + 10*time.Minute)
+	require.Equal(t, 2, h.getVersion().CountEligible(placement.Listed))
+	require.Equal(t, placement.Dead, h.getRecord(2).Liveness())
+	nodes, err := h.core.ListNodes(h.now)
+	require.NoError(t, err)
+	require.NotZero(t, nodes.Workers[2].ReplicaCount)
 }

@@ -201,7 +201,7 @@ func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker
 		}
 	}
 	matchesRecords := len(report.GetUnknown())+len(report.GetAbsent()) == 0 && !report.GetTruncated() && applied >= worker.LastRemoval()
-	if !worker.IsReconciled() && matchesRecords && !isDead {
+	if !worker.IsReconciled() && matchesRecords && !isDead || isDead && l.canEndDrainWithoutInventory(step, worker, report) {
 		add(placement.OpReconcileWorker, 0, 0)
 	}
 	if hasOtherCapacity(worker, report) {

@@ -31,7 +31,7 @@ const (
 	OperationKind_OPERATION_KIND_SET_LIVENESS OperationKind = 2
 	// worker, incarnation, message (empty if the probe succeeded).
 	OperationKind_OPERATION_KIND_RECORD_PROBE OperationKind = 3
-	// worker, incarnation, applied.
+	// worker, incarnation, applied. From command version 5 on, it sets was_reconciled of a dead, draining worker.
 	OperationKind_OPERATION_KIND_RECONCILE_WORKER OperationKind = 4
 	// worker.
 	OperationKind_OPERATION_KIND_DRAIN_WORKER OperationKind = 5

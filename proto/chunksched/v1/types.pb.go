@@ -1289,7 +1289,7 @@ type WorkerStatus struct {
 	QuarantineReason string `protobuf:"bytes,7,opt,name=quarantine_reason,json=quarantineReason,proto3" json:"quarantine_reason,omitempty"`
 	// Not set while every node is expected to reach the advertised address.
 	Route *WorkerRoute `protobuf:"bytes,210,opt,name=route,proto3" json:"route,omitempty"`
-	// From command version 5 on: it was reconciled earlier in this epoch, so its records include the copies from before the recovery.
+	// From command version 5 on: it was reconciled earlier in this epoch, so its records include the copies from before the recovery, or its drain needs none of those.
 	WasReconciled bool `protobuf:"varint,540,opt,name=was_reconciled,json=wasReconciled,proto3" json:"was_reconciled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
