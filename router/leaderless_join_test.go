@@ -34,7 +34,7 @@ func TestEngineQueryNeedsNoLeaderAfterTwoJoinersFail(t *testing.T) {
 	requireAnswerWithoutLeader(t, 1, 2, 3)
 }
 
-// The publication assigns no join if no worker has a free download slot.
+// The publication assigns no join if no usable worker has the space for a whole copy.
 func TestEngineQueryNeedsNoLeaderAfterAPublicationWithoutJoiners(t *testing.T) {
 	testenv.ExpectFailure(t, "(?s)deadline exceeded.*the query needs a leader")
 	requireAnswerWithoutLeader(t)

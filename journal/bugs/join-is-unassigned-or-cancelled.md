@@ -10,6 +10,8 @@
 
 **Cost.** In a small fleet with an engine, joins delay later corrections and repairs. A resumed join downloads a replaced version. A query that it cannot help fails up to `repair_delay` later.
 
-**Limits.** Only a leader assigns a download. So a query still waits during an outage of the schedulers if too many joiners fail, or if no worker had a free download slot at the publication. And each correction can still cancel a join that takes longer than `repair_delay`. The expected failures are `TestEngineQueryNeedsNoLeaderAfterTwoJoinersFail`, `TestEngineQueryNeedsNoLeaderAfterAPublicationWithoutJoiners` and `TestRepeatedCorrectionsLeaveASlowJoinWholeCopiesForEngines`.
+**Second fix.** A publication assigned no join if no worker had a free download slot, and each correction cancelled a join that took longer than `repair_delay`. The publishing step now queues the join on busy workers too. A correction waits for as long as the join has received a byte within `repair_delay`; a deletion keeps the timeout, because it starts no further join. So a correction can wait for a whole download of the chunk that it replaces. Tests: `TestCommitThatPublishesPartsAssignsMoreJoinsThanDownloadSlots`, `TestRepeatedCorrectionsLeaveASlowJoinWholeCopiesForEngines`, `TestJoinWithoutProgressDelaysACorrectionOnlyForTheRepairDelay`.
+
+**Limits.** An engine reads a whole file, agreement needs those of two operators, and only a leader may assign a copy, because only it can keep capacities. So without a leader no answer is possible once two of three joiners have failed, as for an ordinary chunk that has lost two of three holders; further joiners would only raise that number. The same holds if no usable worker had the space at the publication. The one rule that covers both is to publish only whole copies, which is `--parts=false`, and the default while most workers have an engine. The expected failures are `TestEngineQueryNeedsNoLeaderAfterTwoJoinersFail` and `TestEngineQueryNeedsNoLeaderAfterAPublicationWithoutJoiners`.
 
 **Tests.** `TestJoinNeedsNoSchedulerAfterItsOrder`, `TestOrderOfAJoinNamesHoldersWithinTheMessageLimit`, `TestCommitThatPublishesPartsAssignsTheirJoin`, `TestJoinNeedsNoSchedulerAfterItsFirstRange`, `TestJoinForEnginesYieldsToNoLaterCorrection`, `TestStartedEngineQueryOutlastsAFailedEngineAndACorrection`, `TestQueryOfSeveralChunksOutlastsTheLossOfALaterOnesSpareCopy`, `TestJoinOfAReplacedVersionResumesOnlyIfAQueryNeedsIt`.

@@ -49,6 +49,8 @@ type request struct {
 	minOperatorFreeBytes int64
 	// needsIdleWorker excludes the workers that have a download of this reason.
 	needsIdleWorker bool
+	// ignoresSlots lets the download wait in a busy worker's queue, where it needs no further commit.
+	ignoresSlots bool
 	// inheritsOriginShare means that it replaces a download that releases its share of origin_budget.
 	inheritsOriginShare bool
 	// spread describes the sites of the version's other replicas.
@@ -68,7 +70,7 @@ func (s *selector) newRequest(task *task, c *replicaSummary, reason pb.Reason) r
 	version := task.version
 	r := request{
 		version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn,
-		spread: s.fleet.GetSiteSpread(version, c.holders, c.incoming), age: s.tasks.getAge(task),
+		spread: s.fleet.GetSiteSpread(version, c.holders, c.incoming), age: s.tasks.getAge(task), ignoresSlots: slices.Contains(s.PublishedSplits, version),
 	}
 	operators := listOperators(c.holders, c.incoming)
 	r.isExtra = len(operators) >= version.Floor() && !priority.IsEmergency(reason)
@@ -227,7 +229,7 @@ func (s *selector) findCheapestOffer(r *request) fleet.Offer {
 		if r.needsIdleWorker && candidate.Loads[r.reason].OwnCount > 0 {
 			return false
 		}
-		return s.canHold(r, candidate) && s.fleet.CanPreempt(candidate, r.reason) && (!needsOriginShare || s.fleet.IsWithinOriginBudget(candidate, r.version.Size()))
+		return s.canHold(r, candidate) && (r.ignoresSlots || s.fleet.CanPreempt(candidate, r.reason)) && (!needsOriginShare || s.fleet.IsWithinOriginBudget(candidate, r.version.Size()))
 	}
 	matchesOutsideDomain := func(candidate *fleet.Node) bool { return matches(candidate) && !s.repeatsDomain(r, candidate) }
 	considerDownload := func(candidate *fleet.Node) {

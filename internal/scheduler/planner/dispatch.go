@@ -53,6 +53,9 @@ func (d *dispatcher) serveDemands() {
 	d.splitter.updateSplitBudget()
 	d.splitter.splitLateVersions()
 	for _, reason := range priority.ServingOrder {
+		if reason == priority.SmallChange {
+			d.servePublishedJoins()
+		}
 		if !d.isDeferred(reason) {
 			d.serveQueue(reason)
 		}

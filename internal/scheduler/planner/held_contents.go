@@ -10,6 +10,7 @@ import (
 
 // serveHeldContents replaces serveDemands while downloads are paused. A pause stops no query, so it also serves awaited joins.
 func (d *dispatcher) serveHeldContents() {
+	d.servePublishedJoins()
 	for _, reason := range changeReasons {
 		queue := &d.queues.byReason[reason]
 		for index := 0; index < len(queue.demands) && d.CanContinue(); index++ {

@@ -62,6 +62,15 @@ func (t *changeTracker) enqueueJoins(change placement.Change) {
 	}
 }
 
+// servePublishedJoins overtakes the demands that wait for a download slot, which these joins do not.
+func (d *dispatcher) servePublishedJoins() {
+	for _, version := range d.PublishedSplits {
+		if task := d.tasks.byVersion[version]; task != nil && task.queuedAs == priority.SmallChange && d.CanContinue() && d.serveDemand(task, task.queuedAs, 0) == demandEnded {
+			task.queuedAs = priority.None
+		}
+	}
+}
+
 // getResumedJoinDeficit applies to a replaced version in parts. Its successor has cancelled its join,
 // but an engine query that has sent bytes cannot restart, and reports the version if its whole copies fail.
 func (t *taskTable) getResumedJoinDeficit(version placement.Version, c *replicaSummary, incoming []placement.Worker) pb.Reason {
@@ -76,13 +85,22 @@ func (t *taskTable) getResumedJoinDeficit(version placement.Version, c *replicaS
 }
 
 // wouldCancelAwaitedJoin reports whether the change must wait for the whole copies of what it removes. Otherwise, under
-// repeated corrections, no version would get any, and a running query would have no spare. A join delays
-// nothing once a download has failed, after repair_delay, or during a pause, which earlier releases' workers obey.
+// repeated corrections, no version would get any, and a running query would have no spare. A join delays nothing once
+// a download has failed, or during a pause, which earlier releases' workers obey. After repair_delay it must progress,
+// and delays no deletion, which starts no further join.
 func (t *changeTracker) wouldCancelAwaitedJoin(change placement.Change) bool {
 	return t.State.HasEngines() && !t.Settings.PauseDownloads && slices.ContainsFunc(change.Removes(), func(version placement.Version) bool {
 		task := t.tasks.byVersion[version]
-		return fleet.IsJoining(version) && version.CountEligible(placement.Assigned) > 0 && t.State.GetCommitAge(version.VisibleFrom()) < t.Settings.RepairDelay &&
-			task != nil && len(task.failedOn) == 0 && task.failedRoundCount == 0
+		isRunning := fleet.IsJoining(version) && version.CountEligible(placement.Assigned) > 0 && task != nil && len(task.failedOn) == 0 && task.failedRoundCount == 0
+		return isRunning && (t.State.GetCommitAge(version.VisibleFrom()) < t.Settings.RepairDelay || len(change.Adds()) > 0 && t.hasRecentProgress(version))
+	})
+}
+
+// hasRecentProgress reports whether a download of the version has received bytes within repair_delay.
+func (t *changeTracker) hasRecentProgress(version placement.Version) bool {
+	return version.HasReplica(func(replica placement.Replica) bool {
+		entry := t.fleet.FindDownload(version, replica.Worker())
+		return entry != nil && entry.ProgressedAt != 0 && t.Now-entry.ProgressedAt < t.Settings.RepairDelay
 	})
 }
 

@@ -11,12 +11,16 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// newEngineHarness returns a version that has just become visible in parts, in a fleet with an engine.
-func newEngineHarness(t *testing.T) (*harness, placement.Version) {
-	h, _, _ := newPartsHarness(t)
+func (h *harness) addEngineWorker() {
 	spec := &pb.WorkerSpec{Address: "engine:1", Capacity: 10 * chunkSize, DownloadBudget: 100, UploadLimit: 100, FeatureLevel: nodeprotocol.FeatureLevel, HasEngine: true}
 	h.RunCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: &pb.Registration{Name: "engine", Operator: "engine", Session: 1, Spec: spec}})
 	h.Connect(h.WorkerByName("engine"))
+}
+
+// newEngineHarness returns a version that has just become visible in parts, in a fleet with an engine.
+func newEngineHarness(t *testing.T) (*harness, placement.Version) {
+	h, _, _ := newPartsHarness(t)
+	h.addEngineWorker()
 	change, version := h.putWithParts(0)
 	h.runUntilVisible(20, change)
 	require.NotEmpty(t, version.Parts())

@@ -82,7 +82,7 @@ func (d *dispatcher) placeReplica(task *task, c *replicaSummary, r *request) dem
 
 // isBlocked reports whether the request has to wait for a download slot.
 func (s *selector) isBlocked(r *request, cheapest *fleet.Offer) bool {
-	return cheapest.Node == nil || s.fleet.IsQueueFullFor(cheapest.Node, r.version, r.reason)
+	return cheapest.Node == nil || !r.ignoresSlots && s.fleet.IsQueueFullFor(cheapest.Node, r.version, r.reason)
 }
 
 // isStalledRepair reports whether a repair has waited so long for the cheapest workers

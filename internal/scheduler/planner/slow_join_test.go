@@ -5,14 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Each join progresses, but repair_delay of committed time passes before its end.
 func TestRepeatedCorrectionsLeaveASlowJoinWholeCopiesForEngines(t *testing.T) {
-	testenv.ExpectFailure(t, "no version has had the whole copies of an agreement")
 	h, version := newEngineHarness(t)
 	maxCopyCount := 0
 	for range 3 {
@@ -27,4 +25,17 @@ func TestRepeatedCorrectionsLeaveASlowJoinWholeCopiesForEngines(t *testing.T) {
 		maxCopyCount, version = max(maxCopyCount, len(listWorkers(version, placement.Retired))), successor
 	}
 	require.GreaterOrEqual(t, maxCopyCount, 2, "no version has had the whole copies of an agreement")
+}
+
+func TestJoinWithoutProgressDelaysACorrectionOnlyForTheRepairDelay(t *testing.T) {
+	h, version := newEngineHarness(t)
+	h.runCycles(1)
+	for range 2 {
+		barrier := &pb.Barrier{ElapsedNanoseconds: int64(h.Settings().RepairDelay), ElapsedSince: h.Number()}
+		h.MustRun(&pb.Command{Command: &pb.Command_Barrier{Barrier: barrier}})
+	}
+	h.retrying = []placement.Version{version}
+	change, _ := h.putWithParts(0)
+	h.runUntilVisible(int(h.Settings().RepairDelay.Seconds())+5, change)
+	require.Empty(t, listWorkers(version, placement.Retired))
 }

@@ -40,6 +40,8 @@ type Download struct {
 	overlappedOriginBytes int64
 	// Written is the part of the copy that the worker has reported on its disk.
 	Written int64
+	// ProgressedAt is when Written last rose, or when this leader inherited the download. Otherwise it is zero.
+	ProgressedAt time.Duration
 	// A local build was first seen running at buildStartedAt with firstWritten bytes, and BuildSeconds
 	// is its duration at the speed since then. All are zero until they are known.
 	buildStartedAt time.Duration
@@ -229,7 +231,7 @@ func (f *Fleet) ObserveDownload(version placement.Version, replica placement.Rep
 	quoted := f.Model.QuoteVersion(replica.Reason(), current, version)
 	quoted.PrefersOrigin = replica.Source() == placement.OriginSource
 	entry := f.addDownload(version, replica.Reason(), &quoted, source)
-	entry.DueAt, entry.IsInherited = f.Now.Seconds(), true
+	entry.DueAt, entry.IsInherited, entry.ProgressedAt = f.Now.Seconds(), true, f.Now
 }
 
 func (f *Fleet) setSource(entry *Download, source *Node) {

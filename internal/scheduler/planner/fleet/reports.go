@@ -126,7 +126,10 @@ func (f *Fleet) observeProgress(entry *Download, progress *pb.DownloadProgress) 
 			slices.SortStableFunc(entry.Destination.Downloads, compareDownloads)
 		}
 	}
-	entry.Written = min(max(written, 0), size)
+	if written = min(max(written, 0), size); written > entry.Written {
+		entry.ProgressedAt = f.Now
+	}
+	entry.Written = written
 	if !entry.IsLocal || entry.Written == 0 {
 		return
 	}
