@@ -19,8 +19,7 @@ func (h *hotReplicas) countSiteReads(name string, reads []*pb.VersionReads) {
 	}
 	s := &current.Reads
 	if s.Counts == nil || h.Now-s.StartedAt > coolingDelays*h.Settings.RepairDelay {
-		s.PreviousCounts, s.PreviousThreshold = s.Counts, s.Threshold
-		s.Counts, s.Histogram, s.StartedAt = map[fleet.ChunkKey]uint32{}, [33]int{}, h.Now
+		s.StartWindow(h.Now)
 	}
 	for _, entry := range reads {
 		version := h.State.Version(entry.GetVersion())

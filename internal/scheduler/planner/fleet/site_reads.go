@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"math/bits"
 	"time"
 
@@ -28,14 +29,15 @@ func GetChunkKey(version placement.Version) ChunkKey {
 
 // siteReads holds what the gateways of one site read.
 type siteReads struct {
-	// Counts holds the reads of the window that began at StartedAt, and PreviousCounts
-	// those of the one before. Only a site too small for every chunk counts.
-	Counts, PreviousCounts map[ChunkKey]uint32
-	StartedAt              time.Duration
+	// Counts holds the reads of the window that began at StartedAt. Only a site too small for every chunk counts.
+	Counts    map[ChunkKey]uint32
+	StartedAt time.Duration
 	// Histogram counts the entries of counts by their bit length.
 	Histogram [33]int
-	// A chunk is popular from threshold reads in counts, or PreviousThreshold in PreviousCounts.
-	Threshold, PreviousThreshold uint32
+	// A chunk is popular from Threshold reads in Counts, until a window ends with under three eighths of that.
+	// Threshold doubles in steps, so without that margin a chunk near it would move in every window.
+	Threshold uint32
+	popular   map[ChunkKey]bool
 	// HotQuotas holds the chunks whose reads take much of a replica here.
 	HotQuotas map[ChunkKey]HotQuota
 }
@@ -52,15 +54,19 @@ func (f *Fleet) GetQuota(current *Site, version placement.Version) int {
 	if quota, isHot := current.Reads.HotQuotas[GetChunkKey(version)]; isHot {
 		return quota.Count
 	}
-	if f.GetCoverage(current, version.Floor()) == 1 || current.isPopular(version) {
+	if f.GetCoverage(current, version.Floor()) == 1 || current.Reads.popular[GetChunkKey(version)] {
 		return 1
 	}
 	return 0
 }
 
-func (s *Site) isPopular(version placement.Version) bool {
-	key := GetChunkKey(version)
-	return s.Reads.Counts[key] >= max(s.Reads.Threshold, minPopularReads) || s.Reads.PreviousCounts[key] >= max(s.Reads.PreviousThreshold, minPopularReads)
+// StartWindow ends the current window, if there is one.
+func (s *siteReads) StartWindow(now time.Duration) {
+	if s.popular == nil {
+		s.popular = map[ChunkKey]bool{}
+	}
+	maps.DeleteFunc(s.popular, func(key ChunkKey, _ bool) bool { return s.Counts[key] < s.Threshold/8*3 })
+	s.Counts, s.Histogram, s.StartedAt = map[ChunkKey]uint32{}, [33]int{}, now
 }
 
 // AddReads reports whether the chunk's count has reached a power of two at which it is popular.
@@ -71,6 +77,9 @@ func (s *siteReads) AddReads(key ChunkKey, readCount uint32) bool {
 	s.Counts[key] = after
 	s.Histogram[bits.Len32(before)]--
 	s.Histogram[bits.Len32(after)]++
+	if after >= s.Threshold {
+		s.popular[key] = true
+	}
 	return after >= s.Threshold && bits.Len32(after) > bits.Len32(before)
 }
 
