@@ -63,7 +63,7 @@ func (e *Event) bindKeys() map[string]decoder {
 		"offset":           bindDuration(&e.Offset, -maxDuration),
 		"factor":           bindFloat(&e.Factor, 1e-6, 1),
 		"rate":             bindRate(&e.Rate),
-		"from":             bindChoice(&e.From, FromSchedulers, FromGateways, FromOrigin, FromAll),
+		"from":             bindChoice(&e.From, FromSchedulers, FromGateways, FromGatewaysOnly, FromOrigin, FromAll),
 		"target":           bindChoice(&e.Target, TargetLeader, TargetFollower, TargetAll),
 		"role":             bindChoice(&e.Role, RoleWorker, RoleGateway, RoleScheduler),
 		"dataset":          bindText(&e.Dataset),

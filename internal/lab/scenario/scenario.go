@@ -167,8 +167,10 @@ const (
 
 	FromSchedulers = "schedulers"
 	FromGateways   = "gateways"
-	FromOrigin     = "origin"
-	FromAll        = "all"
+	// FromGatewaysOnly leaves the path from the schedulers, and so the gateways' detours.
+	FromGatewaysOnly = "gateways_only"
+	FromOrigin       = "origin"
+	FromAll          = "all"
 
 	TargetLeader   = "leader"
 	TargetFollower = "follower"

@@ -51,13 +51,18 @@ func (a *attempt) drawLatency() time.Duration {
 	return a.query.s.drawLatency(a.query.gateway.site, a.host.Site) + a.path.extraDelay
 }
 
-func (a *attempt) send(worker *snapshot.Worker) {
+func (a *attempt) send(worker *snapshot.Worker, kind gatewaycore.AttemptKind) {
 	s := a.query.s
 	var hasPath bool
 	a.process = a.host.process
 	a.path, hasPath = a.host.findPath(a.query.gateway.site, worker.ListRelays)
+	isCut := a.host.needsDetour()
+	if isCut && kind == gatewaycore.DetourAttempt {
+		a.path, hasPath = a.query.gateway.findDetour(a.host)
+		isCut = !hasPath
+	}
 	switch {
-	case s.now < a.host.gatewaysCutUntil || s.areSitesPartitioned(a.query.gateway.site, a.host.Site):
+	case isCut || s.now < a.host.gatewaysCutUntil || s.areSitesPartitioned(a.query.gateway.site, a.host.Site):
 		a.answer(gatewaycore.Unreachable, s.settings.HeartbeatInterval)
 	case a.process == nil || !hasPath:
 		a.answer(gatewaycore.Unreachable, a.drawLatency())

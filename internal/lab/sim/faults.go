@@ -73,10 +73,11 @@ func (h *workerHost) injectFault(event scenario.Event, until time.Duration) {
 		h.forgesUntil = max(h.forgesUntil, until)
 	case scenario.PartitionWorkers:
 		for _, end := range map[string][]*time.Duration{
-			scenario.FromSchedulers: {&h.link.partitionedUntil},
-			scenario.FromGateways:   {&h.gatewaysCutUntil, &h.unreachableUntil},
-			scenario.FromOrigin:     {&h.originCutUntil},
-			scenario.FromAll:        {&h.link.partitionedUntil, &h.gatewaysCutUntil, &h.unreachableUntil, &h.originCutUntil, &h.peersCutUntil},
+			scenario.FromSchedulers:   {&h.link.partitionedUntil},
+			scenario.FromGateways:     {&h.gatewaysCutUntil, &h.unreachableUntil},
+			scenario.FromGatewaysOnly: {&h.directCutUntil},
+			scenario.FromOrigin:       {&h.originCutUntil},
+			scenario.FromAll:          {&h.link.partitionedUntil, &h.gatewaysCutUntil, &h.unreachableUntil, &h.originCutUntil, &h.peersCutUntil},
 		}[event.From] {
 			*end = max(*end, until)
 		}

@@ -122,7 +122,7 @@ func (p *gatewayProcess) Reconnect(error) { p.reconnect() }
 func (p *gatewayProcess) Probe(worker *snapshot.Worker) {
 	s, host := p.s, p.s.workersByName[worker.Name]
 	found, hasPath := host.findPath(p.site, worker.ListRelays)
-	isReachable, delay := hasPath && host.isServingSite(p.site), s.getRoundTrip(p.site, host.Site)+2*found.extraDelay
+	isReachable, delay := hasPath && host.isServingSite(p.site) && !host.needsDetour(), s.getRoundTrip(p.site, host.Site)+2*found.extraDelay
 	if !isReachable && host.process != nil {
 		delay = s.settings.HeartbeatInterval / 2
 	}

@@ -228,10 +228,10 @@ func (q *query) finishChunk(winner *attempt) {
 	}
 }
 
-func (q *query) StartAttempt(number int, worker *snapshot.Worker, _ gatewaycore.AttemptKind) {
+func (q *query) StartAttempt(number int, worker *snapshot.Worker, kind gatewaycore.AttemptKind) {
 	a := &attempt{query: q, number: number, version: q.chunks[q.chunkIndex].Version, host: q.s.workersByName[worker.Name]}
 	q.attempts = append(q.attempts, a)
-	a.send(worker)
+	a.send(worker, kind)
 }
 
 func (q *query) CancelAttempt(number int) { q.attempts[number].cancel() }

@@ -24,7 +24,7 @@ func (t *testRead) pollWorker() {
 	found, hasPath := host.findPath(t.gateway.site, t.Worker.ListRelays)
 	result, delay := gatewaycore.TestFailed, s.getRoundTrip(t.gateway.site, host.Site)+2*found.extraDelay
 	switch {
-	case host.process == nil || !hasPath || s.now < host.gatewaysCutUntil || s.areSitesPartitioned(t.gateway.site, host.Site):
+	case host.process == nil || !hasPath || host.needsDetour() || s.now < host.gatewaysCutUntil || s.areSitesPartitioned(t.gateway.site, host.Site):
 		result = gatewaycore.TestNotMade
 	case s.now >= t.deadline || host.isForging() || host.refusesGateways:
 	case host.process.isPaused() || host.isDiskHanging():

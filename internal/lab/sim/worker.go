@@ -30,6 +30,8 @@ type workerHost struct {
 	speedFactor                                     float64
 	// unreachableUntil is the end of the last fault that hid the worker from gateways.
 	unreachableUntil time.Duration
+	// directCutUntil is the end of a fault that leaves gateways only detours. It excuses no failed read.
+	directCutUntil   time.Duration
 	downlink, uplink linkQueue
 
 	tunnels tunnelSet
