@@ -8,4 +8,4 @@
 
 **Fix.** It passes the ID of its previous change as `After`.
 
-**Test.** `TestExampleIndexerFollowsAReorganization` runs the example.
+**Test.** `TestExampleIndexerKeepsTheChunkOfAnotherPublisher`.
