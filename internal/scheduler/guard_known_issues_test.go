@@ -10,11 +10,8 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// These tests show open bugs; see json-lines-compared-by-bytes.md and dry-run-accepts-mixed-schemas.md in journal/bugs.
 
 // startClusterWithDataset has one worker, and the empty dataset "blocks".
 func startClusterWithDataset(t *testing.T) (_ *cluster, leader *member) {
@@ -64,7 +61,7 @@ func writeTypedChunk[Value any](c *cluster, key int64, value Value) *pb.ChangeRe
 }
 
 func TestDryRunComparesTheFilesInAGapBetweenTwoSchemas(t *testing.T) {
-	testenv.ExpectFailure(t, "the dry run has accepted a file whose submission fails")
+	t.Parallel()
 	c, leader := startClusterWithDataset(t)
 	last := writeTypedChunk(c, 9, 0.5)
 	last.AllowSchemaChange = true

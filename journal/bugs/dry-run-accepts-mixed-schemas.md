@@ -6,8 +6,10 @@
 
 **Cause.** `CheckChunks` compared a file only with the catalog's chunks.
 
-**Fix.** Files without a reference in the catalog are compared with the first of them, by the hashes that their checks have computed. Each request of the client repeats the last file of the previous one.
+**Fix.** Each file that replaces nothing is compared with its predecessor in the request, by the hashes that their checks have computed. If those differ, it must match the next chunk of the catalog, as at its submission. Each request of the client repeats the last file of the previous one.
 
-**Open.** In a gap between two schemas, each file is compared only with the catalog's chunks, and may match either. The submission compares adjoining files with each other, so the import still applies in part.
+A first fix compared only the files without a reference in the catalog. In a gap between two schemas, each file could still match either.
 
-**Tests.** `TestDryRunComparesTheFilesOfAFirstImport`. `TestDryRunComparesTheFilesInAGapBetweenTwoSchemas` is expected to fail.
+**Cost.** While its predecessor is pending, a submitted file may also match the distant chunk before the gap. The dry run refuses it, because that depends on timing.
+
+**Tests.** `TestDryRunComparesTheFilesOfAFirstImport`, `TestDryRunComparesTheFilesInAGapBetweenTwoSchemas`.

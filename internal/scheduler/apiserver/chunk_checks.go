@@ -56,7 +56,7 @@ func (s *apiService) CheckChunks(ctx context.Context, request *pb.CheckChunksReq
 	defer cancel()
 	schemaHashes, failures := s.runChunkChecks(ctx, checks, request.GetDescription())
 	if cmp.Or(failures...) == nil {
-		_, failures = s.runChunkChecks(ctx, planMutualSchemaCheck(checks, schemaHashes), nil)
+		_, failures = s.runChunkChecks(ctx, planMutualSchemaChecks(checks, schemaHashes), nil)
 	}
 	if index := slices.IndexFunc(failures, objectcheck.IsRefusal); index >= 0 {
 		return nil, catalog.Errorf(catalog.Invalid, "%v", failures[index])
@@ -94,21 +94,36 @@ func (s *apiService) runChunkChecks(ctx context.Context, checks []schedulercore.
 	return schemaHashes, failures
 }
 
-// planMutualSchemaCheck compares the chunks for which the catalog has no reference with the first
-// of them, as their submission would. It returns one check that names the first difference, or none.
-func planMutualSchemaCheck(checks []schedulercore.ObjectCheck, schemaHashes []uint64) []schedulercore.ObjectCheck {
-	var first []schedulercore.Reference
-	for index, check := range checks {
-		switch tables := check.Tables; {
-		case !tables.ComparesSchema || len(tables.RemovedSchemas)+len(tables.NeighborSchemas) > 0:
-		case first == nil:
-			first = []schedulercore.Reference{{Spec: check.Spec, SchemaHash: schemaHashes[index]}}
-		case schemaHashes[index] != first[0].SchemaHash:
-			check.Tables = &schedulercore.TableCheck{ComparesSchema: true, NeighborSchemas: first}
-			return []schedulercore.ObjectCheck{check}
+// planMutualSchemaChecks compares each addition that replaces nothing with its predecessor in the request, as its
+// submission would. It returns the checks of those that differ, up to the first one without another reference.
+func planMutualSchemaChecks(checks []schedulercore.ObjectCheck, schemaHashes []uint64) (mutual []schedulercore.ObjectCheck) {
+	for index := 1; index < len(checks); index++ {
+		check, predecessor := checks[index], checks[index-1].Spec
+		if !check.Tables.ComparesSchema || len(check.Tables.RemovedSchemas) > 0 || !checks[index-1].Tables.ComparesSchema || schemaHashes[index] == schemaHashes[index-1] {
+			continue
+		}
+		references := []schedulercore.Reference{{Spec: predecessor, SchemaHash: schemaHashes[index-1]}}
+		for _, neighbor := range check.Tables.NeighborSchemas {
+			isBehindPredecessor := neighbor.Spec.GetEnd() <= predecessor.GetStart()
+			isDistant := neighbor.Spec.GetStart() > check.Spec.GetEnd() && predecessor.GetEnd() == check.Spec.GetStart()
+			if !isBehindPredecessor && !isDistant {
+				references = append(references, neighbor)
+			}
+			if neighbor.Spec.GetStart() >= predecessor.GetEnd() && neighbor.Spec.GetEnd() <= check.Spec.GetStart() {
+				// The catalog has a nearer predecessor.
+				references = nil
+				break
+			}
+		}
+		if references == nil {
+			continue
+		}
+		check.Tables = &schedulercore.TableCheck{ComparesSchema: true, NeighborSchemas: references}
+		if mutual = append(mutual, check); len(references) == 1 {
+			break
 		}
 	}
-	return nil
+	return mutual
 }
 
 func (s *apiService) validateChunkCheck(ctx context.Context, request *pb.CheckChunksRequest) error {
