@@ -25,6 +25,8 @@ func (s Schema) DescribeLoss(expected Schema) string {
 	for _, name := range slices.Sorted(maps.Keys(expected)) {
 		if actual, exists := s[name]; !exists {
 			return fmt.Sprintf("%s is missing", describeSchemaKey(name))
+		} else if actual == "NULL" && actual != expected[name] {
+			return fmt.Sprintf("%s has the type NULL, expected %.100s (give the writer a schema: DuckDB, pyarrow and polars cannot read a range that starts with this file)", describeSchemaKey(name), expected[name])
 		} else if actual != expected[name] {
 			return fmt.Sprintf("%s has the type %.100s, expected %.100s", describeSchemaKey(name), actual, expected[name])
 		}
