@@ -63,6 +63,11 @@ func (r SchemaReferences) AreMatchedBy(schemaHash uint64) bool {
 	return IsKnownSchema(schemaHash, r.Neighbors)
 }
 
+// HasVisibleHash reports whether a reference that is not pending has schemaHash.
+func (r SchemaReferences) HasVisibleHash(schemaHash uint64) bool {
+	return slices.ContainsFunc(slices.Concat(r.Removed, r.Neighbors), func(version Version) bool { return version.phase != Pending && version.SchemaHash() == schemaHash })
+}
+
 // requireSchemaChecks follows the resolution of formats. Apply accepts a schema_hash that matches
 // any of ListSchemaReferences, so an addition keeps it only if it passes with SelectSchemaReferences.
 func (c Change) requireSchemaChecks(allowsChange bool) {
@@ -72,7 +77,12 @@ func (c Change) requireSchemaChecks(allowsChange bool) {
 			continue
 		}
 		version.needsSchemaCheck = !allowsChange && c.reverts == 0
-		if version.needsSchemaCheck && version.SchemaHash() != 0 && !c.dataset.SelectSchemaReferences(version.start, version.end, false).AreMatchedBy(version.SchemaHash()) {
+		if version.SchemaHash() == 0 || c.reverts != 0 {
+			continue
+		}
+		references := c.dataset.SelectSchemaReferences(version.start, version.end, false)
+		// The catalog does not store allowsChange, and the leader compares a version with each visible reference that has its hash.
+		if allowsChange && references.HasVisibleHash(version.SchemaHash()) || !allowsChange && !references.AreMatchedBy(version.SchemaHash()) {
 			version.setSchemaHash(0)
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	schemaRemedy = "set AllowSchemaChange (--allow-schema-change)"
 	// maxLargeSchemaChecks limits the checks that hold a schema above format.MaxCachedSchemaSize.
 	maxLargeSchemaChecks = 4
+	// hashRefreshTimeout leaves time for a worker's copy if the origin hangs.
+	hashRefreshTimeout = 2 * minCopyHedgeDelay
 )
 
 var errOtherSchema = errors.New("the schema differs")
@@ -63,13 +65,18 @@ func newSchemaError(reference schedulercore.Reference, difference string) error 
 	return fmt.Errorf("%w from that of chunk %d:%d: %s; to publish it, %s", errOtherSchema, reference.Spec.GetStart(), reference.Spec.GetEnd(), difference, schemaRemedy)
 }
 
-// compareSchemas applies the rule of catalog.SchemaReferences. It reads no reference whose stored hash is hash.
+// compareSchemas applies the rule of catalog.SchemaReferences. A reference whose stored hash is hash need not be readable.
 func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash uint64, check *schedulercore.TableCheck) error {
 	hasHash := func(reference schedulercore.Reference) bool {
 		// Without its object, only the hash of v0.4.0 may describe a reference.
 		return reference.SchemaHash == hash || reference.HasWrongObject && schema.HasInt128() && reference.SchemaHash == schema.ComputeHashWithoutDurations()
 	}
 	references := slices.Concat(check.RemovedSchemas, check.NeighborSchemas)
+	for index := range references {
+		if references[index].SchemaHash == hash && !references[index].IsPending {
+			references[index].SchemaHash = c.refreshSchemaHash(ctx, references[index])
+		}
+	}
 	isMatched := slices.ContainsFunc(references, hasHash)
 	var readErr, differenceErr error
 	for index, reference := range references {
@@ -97,6 +104,17 @@ func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash
 		return nil
 	}
 	return cmp.Or(readErr, differenceErr)
+}
+
+// refreshSchemaHash returns the present hash of a reference, or else the stored one. v0.4.0 hashed
+// a duration as INT64 and an integer of 128 bits as plain bytes, and the catalog does not record the release.
+func (c *Checker) refreshSchemaHash(ctx context.Context, reference schedulercore.Reference) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, hashRefreshTimeout)
+	defer cancel()
+	if schema, _ := c.readReferenceSchema(ctx, reference); schema != nil && schema.ComputeHashWithoutDurations() == reference.SchemaHash {
+		return schema.ComputeHash()
+	}
+	return reference.SchemaHash
 }
 
 // readReferenceSchema returns nil for a chunk that never had a schema. Any error is a *referenceError.

@@ -2,6 +2,7 @@ package schedulercore
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
@@ -57,12 +58,13 @@ type Reference struct {
 	SchemaHash uint64
 	// HasWrongObject means that the origin is known to lack its bytes.
 	HasWrongObject bool
+	IsPending      bool
 }
 
 // DescribeReferences returns values that need no lock.
 func DescribeReferences(versions []catalog.Version) (references []Reference) {
 	for _, version := range versions {
-		references = append(references, Reference{version.ToSpec(), version.ID(), version.SchemaHash(), version.Object() == catalog.ObjectWrong})
+		references = append(references, Reference{version.ToSpec(), version.ID(), version.SchemaHash(), version.Object() == catalog.ObjectWrong, version.Phase() == catalog.Pending})
 	}
 	return references
 }
@@ -73,6 +75,17 @@ func (c *TableCheck) RequireSchema(dataset catalog.Dataset, start, end int64, fo
 	c.ComparesSchema, c.RemovedSchemas, c.NeighborSchemas = true, DescribeReferences(references.Removed), DescribeReferences(references.Neighbors)
 }
 
+// confirmEqualHashes is RequireSchema for a version that the catalog has accepted by its hash. For a
+// visible chunk, which v0.4.0 may have published, an equal hash does not imply an equal schema.
+func (c *TableCheck) confirmEqualHashes(references catalog.SchemaReferences, hash uint64) {
+	if !references.HasVisibleHash(hash) {
+		return
+	}
+	c.ComparesSchema = true
+	c.RemovedSchemas = slices.DeleteFunc(DescribeReferences(references.Removed), func(reference Reference) bool { return reference.SchemaHash != hash })
+	c.NeighborSchemas = DescribeReferences(references.Neighbors)
+}
+
 // describeTableCheck returns nil if the version needs none, or its format is not yet known.
 func (l *leader) describeTableCheck(task *objectTask) *TableCheck {
 	version, missing := task.version, task.listMissingValidations()&^validationOfSHA256
@@ -80,8 +93,11 @@ func (l *leader) describeTableCheck(task *objectTask) *TableCheck {
 		return nil
 	}
 	check := &TableCheck{ValidatesKeys: !version.WasVisible(), ReadsJSONTables: missing&validationOfJSONTables != 0, StatedSchemaHash: version.SchemaHash()}
+	dataset := l.state.Catalog().DatasetByID(version.Dataset().ID())
 	if version.AwaitsColumnCheck() {
-		check.RequireSchema(l.state.Catalog().DatasetByID(version.Dataset().ID()), version.Start(), version.End(), false)
+		check.RequireSchema(dataset, version.Start(), version.End(), false)
+	} else if hash := version.SchemaHash(); hash != 0 && !version.WasVisible() {
+		check.confirmEqualHashes(dataset.SelectSchemaReferences(version.Start(), version.End(), false), hash)
 	}
 	if version.NeedsRowCheck() {
 		adds, removes := version.ListConnectedVersions()
