@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
@@ -125,7 +124,6 @@ func TestLateDiskAloneStopsTheSchedulersUntilItsLossIsAccepted(t *testing.T) {
 }
 
 func TestLateDiskRevealsARollbackBelowCommandVersion5(t *testing.T) {
-	testenv.ExpectFailure(t, "the seal has replaced the disk of scheduler-3")
 	w := newWorkspace(t)
 	third := w.withRelease("14252be6").recoverWithoutThirdScheduler()
 	third.Command[0] = binaryPath

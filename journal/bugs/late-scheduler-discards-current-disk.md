@@ -10,6 +10,8 @@
 
 **Cost.** A scheduler that did not consent to a seal replays its disk and loads the archive once before it follows.
 
-**Limits.** Below command version 5 a catalog has no epoch ends, so the comparison holds only until the recovery ends (`TestLateDiskRevealsARollbackBelowCommandVersion5`, an expected failure). A seal of v0.4.0 records no sequence that outlasts its checkpoint. `vouch` needs the sealed archive removed, because that fences the disk's epoch.
+**Below command version 5** a catalog has no epoch ends. But no release collects a seal, and a seal's last record begins its epoch. So the disk also compares its sequence with the first seal after its epoch (`TestLateDiskRevealsARollbackBelowCommandVersion5`). The leader does not stop then, and a move to another store leaves the seals behind.
+
+**Limit.** `vouch` needs the sealed archive removed, because that fences the disk's epoch.
 
 **Tests.** `TestLateDiskKeepsTheRecordsThatASealLacks`, `TestLateDiskAloneStopsTheSchedulersUntilItsLossIsAccepted`, `TestDiskFollowsNoSecondSealOfEmptyDisksInAnotherArchive`, `TestSealIsFromAnEmptyDiskUntilAllConsentOrALossIsAccepted`.

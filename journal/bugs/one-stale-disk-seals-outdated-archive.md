@@ -10,6 +10,6 @@
 
 **Cost.** With one disk left and another origin down, the recovery waits for that origin or for `--archive`.
 
-**Limit.** With the right `--archive`, the stale disk still refuses the recovery until `chunksched recover`, because no pointer shows that the archive continues it.
+**Second fix.** With the right `--archive`, the stale disk still refused the recovery until `chunksched recover`, because no pointer showed that the archive continues it. Each segment now repeats the URL, history and sequence of the last move. A disk of that history and URL, without a later record, is replaced, unless its own archive has continued. A disk from before two moves or a recovery still needs the command, and so does any after v0.4.0 has written a segment.
 
-**Test.** `TestOneDiskDoesNotExcludeAMoveToAStoppedOrigin`.
+**Tests.** `TestOneDiskDoesNotExcludeAMoveToAStoppedOrigin`, `TestLoneDiskFromBeforeAMoveWithoutAPointerRecovers`.

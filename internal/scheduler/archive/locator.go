@@ -18,6 +18,7 @@ type Locator struct {
 	credentials *pki.Credentials
 	// candidates has the archive of --archive, or else one for each origin.
 	candidates []*Archive
+	isExplicit bool
 }
 
 // NewLocator validates baseURL, the value of --archive, which may be empty. It contacts no store.
@@ -32,12 +33,15 @@ func NewLocator(baseURL string, origins *origin.Set, credentials *pki.Credential
 		}
 		stores = []origin.ArchiveStore{store}
 	}
-	locator := &Locator{origins: origins, credentials: credentials}
+	locator := &Locator{origins: origins, credentials: credentials, isExplicit: baseURL != ""}
 	for _, store := range stores {
 		locator.candidates = append(locator.candidates, locator.newArchive(store))
 	}
 	return locator, nil
 }
+
+// IsExplicit reports whether --archive names the store.
+func (l *Locator) IsExplicit() bool { return l.isExplicit }
 
 // OpenURL returns the archive at a result of Archive.URL, or at its new location if its origin has moved.
 func (l *Locator) OpenURL(archiveURL string) (*Archive, error) {
@@ -94,7 +98,7 @@ func (l *Locator) Find(ctx context.Context, recordedURL string) (*Archive, error
 	if err == nil {
 		found, err = l.followMoves(ctx, found)
 	}
-	if recordedURL != "" && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnusable)) {
+	if recordedURL != "" && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnusable) || MayHaveMovedTo(err, recordedURL)) {
 		if found, err = l.OpenURL(recordedURL); err == nil {
 			found, err = l.followMoves(ctx, found)
 		}

@@ -72,11 +72,12 @@ func (a *Archive) IsSameStore(ctx context.Context, other *Archive) (bool, error)
 	return err == nil, other.addURL(err)
 }
 
-// IsWrittenBy reports whether these schedulers have appended the last segment. An adoption does not count,
-// because a copy of the cluster may have been interrupted after it.
-func (a *Archive) IsWrittenBy(ctx context.Context, schedulers map[string]string) bool {
+// IsWrittenBy reports whether this is the store to which the schedulers of state have last appended. An adoption does not count,
+// because a copy of the cluster may have been interrupted after it. A store that they have left has a pointer, or lacks archived records.
+func (a *Archive) IsWrittenBy(ctx context.Context, state State) bool {
 	head, err := a.ReadHead(ctx)
-	return err == nil && !head.ReplacesContent && len(head.Schedulers) > 0 && head.namesMostOf(schedulers)
+	return err == nil && !head.ReplacesContent && head.MovedTo == "" && head.LastSequence >= state.ArchivedSequence &&
+		len(head.Schedulers) > 0 && head.namesMostOf(state.Schedulers)
 }
 
 // isMovedOrigin reports whether the configuration relocates formerURL to target.
@@ -119,7 +120,9 @@ func (w *Writer) adoptFrom(ctx context.Context, formerURL string, state State, c
 	}
 	segment := head.newSuccessor()
 	segment.Epoch, segment.History, segment.Schedulers = state.Epoch, state.History, state.Schedulers
-	segment.MovedFrom = formerURL
+	if segment.MovedFrom, segment.LastMove = formerURL, nil; formerURL != "" {
+		segment.LastMove = &pb.ArchiveMove{FromUrl: formerURL, History: state.History, Sequence: checkpoint.Sequence}
+	}
 	replaceContent(segment, checkpoint)
 	head, err = w.appendSegment(ctx, head, segment)
 	if w.isHeadCurrent.Store(err == nil); err == nil {
@@ -140,6 +143,21 @@ func (w *Writer) recordMove(ctx context.Context, state State, targetURL string) 
 	return w.addURL(err)
 }
 
+// pointerError means that the pointers of an archive lead to a store that has none, or does not answer.
+type pointerError struct {
+	error
+	// visitedURLs includes that store.
+	visitedURLs []string
+}
+
+func (e *pointerError) Unwrap() error { return e.error }
+
+// MayHaveMovedTo reports whether err is that of a pointer to a lost store, from which the archive may have moved on to archiveURL.
+func MayHaveMovedTo(err error, archiveURL string) bool {
+	failure, isPointerError := errors.AsType[*pointerError](err)
+	return isPointerError && archiveURL != "" && !slices.Contains(failure.visitedURLs, archiveURL)
+}
+
 // followMoves returns first together with ErrNotFound if first does not exist.
 func (l *Locator) followMoves(ctx context.Context, first *Archive) (*Archive, error) {
 	var visitedURLs []string
@@ -147,10 +165,13 @@ func (l *Locator) followMoves(ctx context.Context, first *Archive) (*Archive, er
 		head, err := current.ReadHead(ctx)
 		switch {
 		case errors.Is(err, ErrNotFound) && len(visitedURLs) > 0, slices.Contains(visitedURLs, current.URL()):
-			return nil, current.addURL(fmt.Errorf("%w: %q continues at this URL, which does not have its end", ErrDamaged, visitedURLs))
+			err = current.addURL(fmt.Errorf("%w: %q continues at this URL, which does not have its end", ErrDamaged, visitedURLs))
+			return nil, &pointerError{err, append(visitedURLs, current.URL())}
 		case errors.Is(err, ErrUnusable) && len(visitedURLs) > 0:
 			// The cause is not wrapped, because the pointer proves that an archive exists.
-			return nil, fmt.Errorf("%q continues at another URL: %s", visitedURLs, err.Error())
+			return nil, &pointerError{fmt.Errorf("%q continues at another URL: %s", visitedURLs, err.Error()), append(visitedURLs, current.URL())}
+		case err != nil && len(visitedURLs) > 0 && !provesPresence(err):
+			return nil, &pointerError{err, append(visitedURLs, current.URL())}
 		case err == nil && head.MovedFrom != "":
 			return l.selectNewerEnd(ctx, current, head)
 		case err != nil || head.MovedTo == "":

@@ -25,7 +25,7 @@ func provesPresence(err error) bool { return errors.Is(err, ErrDamaged) || error
 
 // CheckIsOnlyArchive fails unless each other configured store has no archive, or one that points to found.
 // Epochs and sequences do not order two archives, because a recovery may have continued the outdated one.
-// A store that does not answer passes if knownURL, the archive of a majority of the disks, is that of found: a move would be on one of them.
+// A store that does not answer, or points to a lost one, passes if knownURL, the archive of a majority of the disks, is that of found: a move would be on one of them.
 func (l *Locator) CheckIsOnlyArchive(ctx context.Context, found *Archive, knownURL string) error {
 	const advice = "give each scheduler --archive with the URL that 'chunksched status' showed last"
 	for _, candidate := range l.listOtherCandidates(found) {
@@ -33,7 +33,7 @@ func (l *Locator) CheckIsOnlyArchive(ctx context.Context, found *Archive, knownU
 			continue
 		}
 		switch end, err := l.followMoves(ctx, candidate); {
-		case provesAbsence(err), err != nil && !provesPresence(err) && knownURL == found.URL():
+		case provesAbsence(err), err != nil && knownURL == found.URL() && (!provesPresence(err) || MayHaveMovedTo(err, knownURL)):
 		case err != nil:
 			return fmt.Errorf("the archive may have moved from %s to another origin (%s): repair that origin, or %s", found.URL(), err.Error(), advice)
 		case end.URL() != found.URL():

@@ -3,7 +3,9 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -64,4 +66,21 @@ func (a *Archive) Seal(ctx context.Context, head *Head, seal Seal) (*Head, error
 
 func replaceContent(segment *pb.ArchiveSegment, checkpoint *pb.ArchiveCheckpoint) {
 	segment.Checkpoint, segment.LastSequence, segment.ReplacesContent = checkpoint, checkpoint.Sequence, true
+}
+
+// ReadSealAfter returns the first seal of this store that has a higher epoch than epoch, or nil. No collection deletes a seal.
+func (a *Archive) ReadSealAfter(ctx context.Context, head *Head, epoch uint64) (first *Head, err error) {
+	for _, number := range slices.Backward(head.Seals) {
+		switch seal, err := a.readSegment(ctx, number); {
+		case errors.Is(err, ErrDamaged):
+			// A recovery does not need it, so no leader repairs it.
+		case err != nil:
+			return nil, a.addURL(err)
+		case seal.Epoch <= epoch:
+			return first, nil
+		default:
+			first = seal
+		}
+	}
+	return first, nil
 }

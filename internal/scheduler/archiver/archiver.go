@@ -118,7 +118,7 @@ func (s *archiveSession) executeRequest(ctx context.Context, request *schedulerc
 	checkpoint := s.driver.BeginCheckpoint()
 	defer checkpoint.Release()
 	// A store that has only got another URL needs no pointer.
-	needsPointer := request.URL != "" && !s.writer.IsWrittenBy(ctx, state.Schedulers)
+	needsPointer := request.URL != "" && !s.writer.IsWrittenBy(ctx, state)
 	err := s.config.Locator.MoveArchive(ctx, request.URL, s.writer, state, checkpoint)
 	return schedulercore.ArchiveResult{
 		Err: err, AdoptedURL: s.writer.URL(), AdoptedSequence: checkpoint.Sequence(), LacksPointer: err == nil && needsPointer && !s.isPointedToBy(ctx, request.URL),

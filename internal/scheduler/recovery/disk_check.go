@@ -114,9 +114,14 @@ func (m *Manager) checkSealHasRecords(ctx context.Context, found *archive.Archiv
 	if losses := archived.LostHistories(); len(losses) > 0 && number < losses[len(losses)-1].GetNextNumber() {
 		return nil
 	}
-	// Below command version 5, a catalog has the end of an epoch only until the recovery ends.
+	// Below command version 5, a catalog has no epoch ends. The last record of a seal begins its epoch.
+	seal, err := found.ReadSealAfter(ctx, head, disk.Catalog().Epoch())
+	if err != nil {
+		return err
+	}
+	exceedsSeal := seal != nil && disk.ArchivedSequence() >= seal.LastSequence
 	exceedsRecovery := archived.RecoveredSequence() != 0 && disk.AnnouncedSequence() > archived.RecoveredSequence()
-	if !exceedsRecovery && archived.FindRollback(number, disk.ArchivedSequence()) == 0 {
+	if !exceedsSeal && !exceedsRecovery && archived.FindRollback(number, disk.ArchivedSequence()) == 0 {
 		return nil
 	}
 	err = fmt.Errorf("the data directory of %s has acknowledged changes, up to sequence %d of epoch %d, and may be newer than the archive %s, which was sealed without them: "+
@@ -160,7 +165,7 @@ func (m *Manager) checkDiskIsReplaceable(ctx context.Context, recovery *consensu
 	case disk.isUnreadable && !isSealed && newerCount == 0:
 		// Only this disk may know that the archive was rolled back.
 		return fmt.Errorf("the data directory of %s is the newest, and cannot be read (%w): repair it; to discard it, %s", m.process.Name, cause, acceptance)
-	case m.isContinuedBy(ctx, disk, found):
+	case m.isContinuedBy(ctx, disk, found), m.hasMovedAfter(ctx, disk, head):
 		return nil
 	}
 	return fmt.Errorf("the data directory of %s names %s, and may be newer than the archive %s, which nothing shows to continue it: choose another --archive, or start all schedulers; "+
@@ -186,6 +191,23 @@ func (m *Manager) isContinuedBy(ctx context.Context, disk diskPosition, found *a
 	// The catalog of a copy names its source until a leader has moved the archive.
 	archived, _, err := loadCatalog(ctx, found)
 	return err == nil && archived.ArchiveURL() == disk.archiveURL || m.pointsTo(ctx, disk, found)
+}
+
+// hasMovedAfter reports whether a leader of the disk's history has moved its archive to that of head with all
+// records of the disk, and no leader has returned to it. Such a move leaves no pointer if the former store is down.
+func (m *Manager) hasMovedAfter(ctx context.Context, disk diskPosition, head *archive.Head) bool {
+	move := head.GetLastMove()
+	if move == nil || disk.sequence == 0 || disk.sequence > move.GetSequence() ||
+		move.GetFromUrl() != disk.archiveURL || move.GetHistory() != m.process.Node.GetSealedHistoryID() {
+		return false
+	}
+	former, err := m.archiveLocator.OpenURL(disk.archiveURL)
+	if err != nil {
+		return true
+	}
+	// A store that does not answer tells no more than it would to an empty disk.
+	formerHead, err := former.ReadHead(ctx)
+	return err != nil || formerHead.History == move.GetHistory() && formerHead.LastSequence <= move.GetSequence() && formerHead.MovedTo == ""
 }
 
 func (m *Manager) pointsTo(ctx context.Context, disk diskPosition, found *archive.Archive) bool {

@@ -80,26 +80,43 @@ func (m *Manager) findArchive(ctx context.Context) (found *archive.Archive, head
 	isMissing := func(find func(context.Context, string) (*archive.Archive, error)) bool {
 		if found, err = find(ctx, reference.URL); err == nil {
 			if head, err = found.ReadHead(ctx); err == nil || errors.Is(err, archive.ErrNotFound) {
-				if former, formerHead := m.findUnmovedArchive(ctx, found, head, reference.URL); former != nil {
-					found, head, err = former, formerHead, nil
+				if former, formerHead, failure := m.findUnmovedArchive(ctx, found, head, reference.URL); former != nil || failure != nil {
+					found, head, err = former, formerHead, failure
 				}
 			}
 		}
 		return errors.Is(err, archive.ErrNotFound) || errors.Is(err, archive.ErrUnusable)
 	}
 	switch {
-	case !isMissing(m.archiveLocator.FindConfigured):
+	case !isMissing(m.archiveLocator.FindConfigured) && !archive.MayHaveMovedTo(err, reference.URL):
 	case reference.URL == "":
 		// An unusable store, such as a proxy that answers instead of the origin, does not prove that no archive exists.
 		return nil, nil, err
 	case isMissing(m.archiveLocator.Find):
 		return nil, nil, fmt.Errorf("archive %s is missing (%s)", reference.URL, err.Error())
 	}
-	if err == nil && reference.URL != "" && reference.ClusterID != head.ClusterId && reference.ClusterID != decodeSealPayload(head).ReplacedClusterID {
+	if err == nil && reference.URL != "" && reference.ClusterID != head.ClusterId && !m.hasReplacedOwnCluster(head, reference.ClusterID) {
 		err = fmt.Errorf("%w: %s has the cluster ID %s, and the data directory %s: correct --archive, or empty the data directory to continue the archive's cluster",
 			archive.ErrForeign, found.URL(), head.ClusterId, reference.ClusterID)
 	}
 	return found, head, err
+}
+
+// hasReplacedOwnCluster reports whether a fill or a copy on these schedulers has replaced clusterID. A copy's source has that ID too, at other addresses.
+func (m *Manager) hasReplacedOwnCluster(head *archive.Head, clusterID string) bool {
+	if clusterID != decodeSealPayload(head).ReplacedClusterID {
+		return false
+	}
+	addresses := m.getSchedulerAddresses()
+	return head.Schedulers[m.process.Name] == addresses[m.process.Name] || hasArchivedAddresses(head, addresses)
+}
+
+// getSchedulerAddresses may be called while the node starts.
+func (m *Manager) getSchedulerAddresses() map[string]string {
+	// The mutex orders this read after the start of the node.
+	view := m.driver.Lock()
+	defer view.Unlock()
+	return m.process.GetSchedulerAddresses()
 }
 
 func decodeSealPayload(head *archive.Head) (payload sealPayload) {

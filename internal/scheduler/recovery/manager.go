@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,8 @@ type Manager struct {
 	refusedSeal atomic.Pointer[sealRefusal]
 	// isMoveComplete is the result of hasCompletedMove, once that is true.
 	isMoveComplete atomic.Bool
+	// formerLocations maps a URL to its *formerLocation.
+	formerLocations sync.Map
 	// restoreSlots bounds the number of further catalogs in memory.
 	restoreSlots *semaphore.Weighted
 }

@@ -3,6 +3,10 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 )
@@ -10,26 +14,87 @@ import (
 // This file covers the time between a scheduler's start with --origin OLD=NEW and the leader's move of the
 // archive. NEW then has no archive, or a copy that may be outdated.
 
+const (
+	// hangingLocationTimeout limits the wait for a former location that has hung within hangingLocationLifetime.
+	hangingLocationTimeout  = 500 * time.Millisecond
+	hangingLocationLifetime = 20 * time.Second
+)
+
 // findUnmovedArchive returns the former location of found if that has a later head, no pointer, and these schedulers'
 // addresses, which a copy of the cluster lacks. Otherwise it returns nil. head is nil if found has no archive.
-func (m *Manager) findUnmovedArchive(ctx context.Context, found *archive.Archive, head *archive.Head, knownURL string) (*archive.Archive, *archive.Head) {
+// The error means that only a location which does not answer can have the archive, so that no new cluster may start.
+func (m *Manager) findUnmovedArchive(ctx context.Context, found *archive.Archive, head *archive.Head, knownURL string) (_ *archive.Archive, _ *archive.Head, failure error) {
 	for _, former := range m.archiveLocator.ListFormerLocations(found) {
 		if knownURL != former.URL() && (knownURL != "" || head != nil && m.hasCompletedMove(ctx, found)) {
 			continue
 		}
-		formerHead, err := former.ReadHead(ctx)
+		formerHead, err := m.readFormerHead(ctx, former)
+		if err != nil && !errors.Is(err, archive.ErrNotFound) && !errors.Is(err, archive.ErrUnusable) && head == nil && knownURL == "" && m.expectsFormerArchive() {
+			failure = fmt.Errorf("%s has no archive, and its former location may have it (%s): repair that origin, or if it is lost, give each scheduler --archive", found.URL(), err.Error())
+		}
 		if err != nil || formerHead.MovedTo != "" || head != nil && !isLaterHead(formerHead, head) {
 			continue
 		}
-		// The mutex orders this read after the start of the node.
-		view := m.driver.Lock()
-		addresses := m.process.GetSchedulerAddresses()
-		view.Unlock()
-		if hasArchivedAddresses(formerHead, addresses) {
-			return former, formerHead
+		if hasArchivedAddresses(formerHead, m.getSchedulerAddresses()) {
+			return former, formerHead, nil
 		}
 	}
-	return nil, nil
+	return nil, nil, failure
+}
+
+// expectsFormerArchive reports whether the credentials have served a cluster, and no administrator has chosen the store.
+func (m *Manager) expectsFormerArchive() bool {
+	clusterID, _ := ReadFormerClusterID(m.credentialsDirectory) // The start has failed if it is unreadable.
+	return clusterID != "" && !m.archiveLocator.IsExplicit()
+}
+
+// formerLocation remembers whether reads of an archive's former location hang.
+type formerLocation struct {
+	mutex sync.Mutex
+	// hungAt is the end of the last slow failure of a read that began after answeredAt.
+	answeredAt, hungAt time.Time
+}
+
+func (l *formerLocation) recordRead(startedAt time.Time, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err == nil || errors.Is(err, archive.ErrNotFound) {
+		l.answeredAt, l.hungAt = time.Now(), time.Time{}
+	} else if startedAt.After(l.answeredAt) && time.Since(startedAt) > hangingLocationTimeout {
+		l.hungAt = time.Now()
+	}
+}
+
+func (l *formerLocation) isHanging() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(l.hungAt) < hangingLocationLifetime
+}
+
+// readFormerHead reads former at each call, but waits only briefly while it hangs.
+// That read continues, so that an answer at any speed restores the full wait.
+func (m *Manager) readFormerHead(ctx context.Context, former *archive.Archive) (*archive.Head, error) {
+	entry, _ := m.formerLocations.LoadOrStore(former.URL(), &formerLocation{})
+	location, done := entry.(*formerLocation), make(chan error, 1)
+	var head *archive.Head
+	var timeout <-chan time.Time
+	if location.isHanging() {
+		timeout = time.After(hangingLocationTimeout)
+	}
+	go func() {
+		var err error
+		startedAt := time.Now()
+		if head, err = former.ReadHead(ctx); ctx.Err() == nil {
+			location.recordRead(startedAt, err)
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return head, err
+	case <-timeout:
+		return nil, fmt.Errorf("archive %s does not answer", former.URL())
+	}
 }
 
 func isLaterHead(head, other *archive.Head) bool {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/origin/origintest"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
@@ -18,7 +20,6 @@ import (
 )
 
 func TestHangingFormerOriginDelaysOnlyTheFirstSearchForTheArchive(t *testing.T) {
-	testenv.ExpectFailure(t, "the second search waited for the former origin")
 	former := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
 	t.Cleanup(former.Close)
 	address, _ := origintest.StartFileOrigin(t, origin.Config{DataDirectory: t.TempDir(), PlainHTTP: true})
@@ -36,4 +37,39 @@ func TestHangingFormerOriginDelaysOnlyTheFirstSearchForTheArchive(t *testing.T) 
 	_, _, err = manager.findArchive(ctx)
 	require.NoError(t, ctx.Err(), "the second search waited for the former origin")
 	require.ErrorIs(t, err, archive.ErrNotFound)
+}
+
+func TestAnswerOfAFormerLocationRestoresTheFullWait(t *testing.T) {
+	var location formerLocation
+	startedAt := time.Now().Add(-10 * time.Second)
+	location.recordRead(time.Now(), syscall.ECONNREFUSED)
+	require.False(t, location.isHanging(), "a refused connection costs no time")
+	location.recordRead(startedAt, context.DeadlineExceeded)
+	require.True(t, location.isHanging())
+	location.recordRead(startedAt, nil)
+	require.False(t, location.isHanging())
+	location.recordRead(startedAt, context.DeadlineExceeded)
+	require.False(t, location.isHanging(), "that read began before the answer")
+}
+
+func TestStoppedFormerOriginStartsNoNewClusterOnUsedCredentials(t *testing.T) {
+	former := httptest.NewServer(nil)
+	former.Close()
+	address, _ := origintest.StartFileOrigin(t, origin.Config{DataDirectory: t.TempDir(), PlainHTTP: true})
+	currentURL, credentialsDirectory := "http://"+address, t.TempDir()
+	origins, err := origin.NewSet(origin.SetConfig{URLs: []string{currentURL, former.URL + "=" + currentURL}})
+	require.NoError(t, err)
+	findArchive := func(baseURL string) error {
+		locator, err := archive.NewLocator(baseURL, origins, pkitest.New(t).Issue(pki.RoleScheduler, "s1"))
+		require.NoError(t, err)
+		manager := NewManager(nil, nil, Config{ArchiveLocator: locator, DataDirectory: t.TempDir(), CredentialsDirectory: credentialsDirectory})
+		_, _, err = manager.findArchive(t.Context())
+		return err
+	}
+	require.ErrorIs(t, findArchive(""), archive.ErrNotFound)
+	require.NoError(t, os.WriteFile(filepath.Join(credentialsDirectory, formerClusterFileName), []byte("cluster\n"), 0o600))
+	err = findArchive("")
+	require.NotErrorIs(t, err, archive.ErrNotFound)
+	require.ErrorContains(t, err, "its former location may have it")
+	require.ErrorIs(t, findArchive(currentURL), archive.ErrNotFound)
 }

@@ -111,7 +111,9 @@ type ArchiveSegment struct {
 	// The URL at which the archive continues, if this is the last segment.
 	MovedTo string `protobuf:"bytes,13,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
 	// The catalog's former URL. While this is the last segment, the move may not be committed.
-	MovedFrom     string `protobuf:"bytes,14,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	MovedFrom string `protobuf:"bytes,14,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	// The last move to this store. A segment of v0.4.0 drops it.
+	LastMove      *ArchiveMove `protobuf:"bytes,561,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,74 @@ func (x *ArchiveSegment) GetMovedFrom() string {
 	return ""
 }
 
+func (x *ArchiveSegment) GetLastMove() *ArchiveMove {
+	if x != nil {
+		return x.LastMove
+	}
+	return nil
+}
+
+// ArchiveMove describes the catalog with which an archive has continued that of from_url.
+type ArchiveMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromUrl       string                 `protobuf:"bytes,1,opt,name=from_url,json=fromUrl,proto3" json:"from_url,omitempty"`
+	History       string                 `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveMove) Reset() {
+	*x = ArchiveMove{}
+	mi := &file_chunksched_v1_archive_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveMove) ProtoMessage() {}
+
+func (x *ArchiveMove) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_archive_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveMove.ProtoReflect.Descriptor instead.
+func (*ArchiveMove) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_archive_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveMove) GetFromUrl() string {
+	if x != nil {
+		return x.FromUrl
+	}
+	return ""
+}
+
+func (x *ArchiveMove) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *ArchiveMove) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // ArchiveCheckpoint names the objects checkpoints/FIRST_SEGMENT-ID-PART.
 type ArchiveCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -259,7 +329,7 @@ type ArchiveCheckpoint struct {
 
 func (x *ArchiveCheckpoint) Reset() {
 	*x = ArchiveCheckpoint{}
-	mi := &file_chunksched_v1_archive_proto_msgTypes[2]
+	mi := &file_chunksched_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +341,7 @@ func (x *ArchiveCheckpoint) String() string {
 func (*ArchiveCheckpoint) ProtoMessage() {}
 
 func (x *ArchiveCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_archive_proto_msgTypes[2]
+	mi := &file_chunksched_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +354,7 @@ func (x *ArchiveCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCheckpoint.ProtoReflect.Descriptor instead.
 func (*ArchiveCheckpoint) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveCheckpoint) GetFirstSegment() uint64 {
@@ -323,7 +393,7 @@ const file_chunksched_v1_archive_proto_rawDesc = "" +
 	"\x14SignedArchiveSegment\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12%\n" +
-	"\x0eca_fingerprint\x18\x03 \x01(\fR\rcaFingerprint\"\xc9\x04\n" +
+	"\x0eca_fingerprint\x18\x03 \x01(\fR\rcaFingerprint\"\x83\x05\n" +
 	"\x0eArchiveSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x1d\n" +
@@ -345,10 +415,15 @@ const file_chunksched_v1_archive_proto_rawDesc = "" +
 	"\x10replaces_content\x18\f \x01(\bR\x0freplacesContent\x12\x19\n" +
 	"\bmoved_to\x18\r \x01(\tR\amovedTo\x12\x1d\n" +
 	"\n" +
-	"moved_from\x18\x0e \x01(\tR\tmovedFrom\x1a=\n" +
+	"moved_from\x18\x0e \x01(\tR\tmovedFrom\x128\n" +
+	"\tlast_move\x18\xb1\x04 \x01(\v2\x1a.chunksched.v1.ArchiveMoveR\blastMove\x1a=\n" +
 	"\x0fSchedulersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"^\n" +
+	"\vArchiveMove\x12\x19\n" +
+	"\bfrom_url\x18\x01 \x01(\tR\afromUrl\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x97\x01\n" +
 	"\x11ArchiveCheckpoint\x12#\n" +
 	"\rfirst_segment\x18\x01 \x01(\x04R\ffirstSegment\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -368,21 +443,23 @@ func file_chunksched_v1_archive_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_archive_proto_rawDescData
 }
 
-var file_chunksched_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_chunksched_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_chunksched_v1_archive_proto_goTypes = []any{
 	(*SignedArchiveSegment)(nil), // 0: chunksched.v1.SignedArchiveSegment
 	(*ArchiveSegment)(nil),       // 1: chunksched.v1.ArchiveSegment
-	(*ArchiveCheckpoint)(nil),    // 2: chunksched.v1.ArchiveCheckpoint
-	nil,                          // 3: chunksched.v1.ArchiveSegment.SchedulersEntry
+	(*ArchiveMove)(nil),          // 2: chunksched.v1.ArchiveMove
+	(*ArchiveCheckpoint)(nil),    // 3: chunksched.v1.ArchiveCheckpoint
+	nil,                          // 4: chunksched.v1.ArchiveSegment.SchedulersEntry
 }
 var file_chunksched_v1_archive_proto_depIdxs = []int32{
-	3, // 0: chunksched.v1.ArchiveSegment.schedulers:type_name -> chunksched.v1.ArchiveSegment.SchedulersEntry
-	2, // 1: chunksched.v1.ArchiveSegment.checkpoint:type_name -> chunksched.v1.ArchiveCheckpoint
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: chunksched.v1.ArchiveSegment.schedulers:type_name -> chunksched.v1.ArchiveSegment.SchedulersEntry
+	3, // 1: chunksched.v1.ArchiveSegment.checkpoint:type_name -> chunksched.v1.ArchiveCheckpoint
+	2, // 2: chunksched.v1.ArchiveSegment.last_move:type_name -> chunksched.v1.ArchiveMove
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_archive_proto_init() }
@@ -396,7 +473,7 @@ func file_chunksched_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_archive_proto_rawDesc), len(file_chunksched_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
