@@ -40,6 +40,7 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 
 - `TestRewindWithoutAnyWitnessServesNoOldVersion` removes the workers' archive proofs, which would make them witnesses.
 - `checkListing` of `internal/lab/checker`, and `TestRulesApplyToEachPart`, expect the holders of all parts.
+- `TestFirstDownloadOfAFillOutlastsNoGatewayLease` asserts a renewed lease and a fill that still waits, instead of the end of the fill.
 - `TestKeyedRepairKeepsALaterFormat` asserts the damaged version, and neither a base nor `force`.
 
 ## Still eased
@@ -56,12 +57,9 @@ At a load average of about 275, three histories of one run had `stale_snapshot` 
 ## Leads, only read
 
 - A recovery merges served batches without comparing their sequences. `RetainSnapshot` ignores version URLs from before a recovery. Hedges before an answer's first byte occupy engine slots.
-- A minority of workers with a later epoch may stay refused after a waiver. `IsWrittenBy` also matches a move back to a former store. A repeated `ReplacedClusterID` weakens the check of a foreign archive.
 - After an upgrade, gateways refuse snapshots that precede a recreation under v0.4.0 (seen once). A wrong `--config` could make a copy of a cluster that v0.3.0 created, while its nodes are down. A filter can wait `--queue-timeout` twice.
-- A leader that alone is cut off from the workers takes 6 s for each change (seen once), and its probes may not keep up with 2,000 workers. A proven rollback is only in the leader's memory.
+- A leader that alone is cut off from the workers takes 6 s for each change (seen once), and its probes may not keep up with 2,000 workers.
 - On workers limited to 200 kB/s, a scan took 1.7 times as long as with v0.4.0 (one comparison).
-- A reboot during a move back to a former store left no leader, and a loss of disks during an origin's move started a new cluster (each seen once). Ended alerts return while no scheduler leads.
+- Ended alerts return while no scheduler leads.
 - A forced fill might delete equal bytes that are held under lost version IDs. That did not repeat: the workers kept the file, and the chunk was served.
 - Chunks of floor 1 kept moving between sites under steady reads (seen once).
-- A recovery counts revoked workers as having left the epoch. Their extended leases could prove a leader that was rewound to before the revocation.
-- A rewind to before an outage of the archive forgets the end of the extended leases, while absent workers keep those leases.

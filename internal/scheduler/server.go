@@ -117,7 +117,7 @@ func (s *server) connectParts(archiveLocator *archive.Locator, config Config, pr
 	s.driver = driver.New(p, schedulercore.Config{
 		OnLostCommits: func() { s.recovery.HandleArchiveConflict(errors.New("nodes have seen commits that the log lacks")) },
 		Session:       process.NewRandomID(), ClusterID: schedulercore.NewClusterID(), InitialSettings: p.GetSettings(), ReadWallClock: p.ReadMedianClock,
-		ProofKey: proofKey, FormerClusterID: formerClusterID,
+		ProofKey: proofKey, FormerClusterID: formerClusterID, CACreatedAt: p.Credentials.GetCACreationTime(),
 		GetCommonCommandVersion: func() uint32 { return p.Node.GetCommonCommandVersion() },
 	}, schedulercore.NewMachine(placement.New()), output)
 	s.handshakes = handshake.NewLimiter(p, handshake.Config{

@@ -32,6 +32,8 @@ A node may return with an old disk, and a rewind or a recovery can happen while 
 | Most of the archived roster leaves, one worker at a time. | Those workers came back to a recovery, which has the archive and their majority, and has published. If they had stored a successor roster, old disks have forgotten it: `archivemodel` has that trace. |
 | Most workers are absent for longer than their leases, which are short if they left before the outage began. | A correction was published without them, and the schedulers were rewound. Avoiding it means that a lost majority blocks publications for ever. |
 
+The first row includes a joint power loss, which clears the marks. A vote that a disk stores would come back with an old disk. The second includes workers that are drained and stopped cleanly, while the leader never changes: a majority of the former roster that has confirmed each successor can still return with old disks, and an unchanged leader is also what a rewind restores. After `recover`, further churn in that outage ends no lease.
+
 At the brief's churn, the second takes an outage of 14 to 28 hours. A mark can be older than its worker's last report only if that worker ran in between without it, as an earlier release or with another `RUNTIME_DIRECTORY`, and then only until its lease ends.
 
 **Tests.** `TestLeasesAreRenewedThroughoutAnArchiveOutage` and the others of `extended_leases_test.go`, `TestWitnessMarkResumesOnlyWhatRemainsOfTheLastReport`, `TestEveryProcessRestartsInAnOutageOfTheArchive`, `TestDownloadFromAPeerKeepsBothBudgets`, `TestRewindWithoutAnyWitnessServesNoOldVersion`. `TestLeasesOutlastTheLossOfMostVotesInAnArchiveOutage` shows what remains.

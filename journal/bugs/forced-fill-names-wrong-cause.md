@@ -8,4 +8,6 @@
 
 **Fix.** It names both remedies. The wait stays, because that gateway still serves the replaced cluster's rows, so an exit status of 0 would be wrong. A script that empties the nodes afterwards needs `--wait=false`.
 
-**Tests.** `TestForcedRestoreNamesTheGatewayThatItWaitsFor`.
+The wait also outlasted that gateway's lease, after which it serves nothing. Its Hello now says that it is stale, which ends the wait. A gateway of v0.4.0 does not say so.
+
+**Tests.** `TestForcedRestoreNamesTheGatewayThatItWaitsFor`, `TestForcedRestoreEndsWithTheLeaseOfAReplacedGateway`, `TestFillWaitsForARefusedGatewayOnlyWhileItHasALease`.

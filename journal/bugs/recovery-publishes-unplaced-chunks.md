@@ -14,7 +14,9 @@ A chunk that was visible up to the recovery is not awaited. Its reads fail eithe
 
 **Regression**, found by an independent tester (a model) of this fix. A fill waited for whole floors while any download progressed, so one slow worker outlasted the gateways' leases, and queries of intact datasets failed. A chunk with one copy is now awaited for only a quarter of `grace_window`, which beside a serving gateway includes the wait for holders. `TestFloorsOfAFillOutlastNoGatewayLease` and `TestSlowWorkerHoldsNoFillForAReadableChunk` show it.
 
-**Tried and failed.** The same deadline for a chunk without any copy brought the original bug back on real processes: the gateway listed a chunk without a replica. So a first copy is awaited while it progresses (`TestFillBesideAGatewayWaitsForAFirstCopyWhileItProgresses`), and the leases can end meanwhile (`TestFirstDownloadOfAFillOutlastsNoGatewayLease`, an expected failure). Having both needs leases for the discarded history, which was not tried.
+**Tried and failed.** The same deadline for a chunk without any copy brought the original bug back on real processes: the gateway listed a chunk without a replica. So a first copy is awaited while it progresses (`TestFillBesideAGatewayWaitsForAFirstCopyWhileItProgresses`).
+
+**Leases during a fill.** They ended during that wait. The epoch of an accepted loss has published nothing before its first snapshot, so a proven barrier now acknowledges a gateway's report with the gateway's own number. That excludes a gateway that is stale or older than the backup, and ends with a new revocation, which only a snapshot delivers (`TestFirstDownloadOfAFillOutlastsNoGatewayLease`, `TestFillRenewsOnlyTheLeaseOfACurrentGateway`, `TestRecoveryWithoutALossRenewsNoLease`).
 
 ## What remains, and why
 

@@ -17,6 +17,8 @@ Credentials that are copied anew from the output of `init` lack the file. While 
 
 A returning node proves only that an older cluster existed, not which of the two the operator intends. Counting only gateways, or a majority of old workers, would still let a forgotten trial stop production.
 
-**Cost.** A new cluster on used credentials needs `init`, or the removal of that file.
+**Narrowed.** Only an act that a restart does not repeat tells the two starts apart. A flag stays in the unit file, and a required command breaks every documented first start. `init` is such an act, and every release's CA records its time. So a cluster that starts over 30 days later, without `cluster-id`, waits as if that file named another (`TestLateFirstStartNeedsADeclaration`). Within those days the two starts still have equal inputs.
+
+**Cost.** A new cluster on used credentials needs `init`, or its own ID in that file. So does a first start over 30 days after `init`.
 
 **Tests.** `TestWrongArchiveStartsNoClusterWhileTheFormerNodesAreStopped`, `TestStatusNamesAClusterThatARefusedWorkerProves`, `TestNodeOfAnEarlierClusterStopsNoClusterInUse`, `TestWaiverKeepsTheGuardAgainstAWrongArchive`. `TestReturningWorkerStopsAClusterThatAWrongArchiveHasStarted` shows what remains.

@@ -174,7 +174,7 @@ func (c *Core) StreamOpened(now time.Duration) {
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(), FeatureLevel: nodeprotocol.FeatureLevel,
-		HasNoChunks: c.current.VersionCount() == 0, Offer: c.offer.toProto(),
+		HasNoChunks: c.current.VersionCount() == 0, Offer: c.offer.toProto(), IsStale: c.View().IsStale(now),
 	}}})
 	c.sendReport(now)
 }

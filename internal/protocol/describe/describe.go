@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -101,7 +102,9 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		}
 		warnings = append(warnings, warning)
 	}
-	if clusterID := status.GetAwaitedClusterId(); clusterID != "" {
+	if clusterID := status.GetAwaitedClusterId(); clusterID == nodeprotocol.UnknownClusterID {
+		warnings = append(warnings, nodeprotocol.LateStartProblem)
+	} else if clusterID != "" {
 		warnings = append(warnings, fmt.Sprintf("these schedulers lack the chunks of cluster %q, and refuse its nodes; correct --archive or --origin and empty their data directories, or if the archive was lost too, restore a backup", clusterID))
 	} else if clusterID := status.GetRefusedClusterId(); clusterID != "" {
 		warnings = append(warnings, fmt.Sprintf("workers of cluster %q, which has the same credentials, are refused; if these schedulers should continue that cluster, "+

@@ -206,6 +206,10 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		return c.applyBeginEpoch(effect.BeginEpoch)
 	case *pb.CatalogEffect_EndRecovery:
 		c.recoveredSequence = 0
+	case *pb.CatalogEffect_RecordRollback:
+		c.RecordRollback(effect.RecordRollback)
+	case *pb.CatalogEffect_SetExtendedLeaseNames:
+		c.setExtendedLeaseNames(effect.SetExtendedLeaseNames.GetNames())
 	case *pb.CatalogEffect_RaiseCommandVersion:
 		return c.raiseCommandVersion(effect.RaiseCommandVersion)
 	case *pb.CatalogEffect_RecordCommitAges:

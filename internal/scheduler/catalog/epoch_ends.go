@@ -21,6 +21,11 @@ func (c *Catalog) RecordEpochEnd(nextStart uint64, acceptsLoss bool) {
 // RecordRollback sets RolledBackNumber.
 func (c *Catalog) RecordRollback(lastKnownNumber uint64) { c.rolledBackNumber = lastKnownNumber }
 
+// NewRollbackEffect is RecordRollback for a catalog in use. It needs command version 5.
+func NewRollbackEffect(lastKnownNumber uint64) *pb.CatalogEffect {
+	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_RecordRollback{RecordRollback: lastKnownNumber}}
+}
+
 // RolledBackNumber is that of pb.CatalogHeader.
 func (c *Catalog) RolledBackNumber() uint64 { return c.rolledBackNumber }
 

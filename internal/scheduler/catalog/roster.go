@@ -23,7 +23,22 @@ func (c *Catalog) applyUpdateRoster(effect *pb.UpdateRoster) {
 	}
 	names := slices.DeleteFunc(slices.Concat(c.roster.GetNames(), effect.GetAdded()), func(name string) bool { return isRemoved[name] })
 	slices.Sort(names)
-	c.roster = &pb.Roster{Names: slices.Compact(names), PreviousNames: c.roster.GetNames(), Sequence: c.sequence + 1, Contacts: c.mergeContacts(effect)}
+	c.roster = &pb.Roster{
+		Names: slices.Compact(names), PreviousNames: c.roster.GetNames(), Sequence: c.sequence + 1, Contacts: c.mergeContacts(effect),
+		ExtendedLeaseNames: c.roster.GetExtendedLeaseNames(),
+	}
+}
+
+// NewExtendedLeaseNamesEffect needs command version 5.
+func NewExtendedLeaseNamesEffect(names []string) *pb.CatalogEffect {
+	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_SetExtendedLeaseNames{SetExtendedLeaseNames: &pb.NameList{Names: names}}}
+}
+
+func (c *Catalog) setExtendedLeaseNames(names []string) {
+	c.roster = &pb.Roster{
+		Names: c.roster.GetNames(), PreviousNames: c.roster.GetPreviousNames(), Sequence: c.roster.GetSequence(), Contacts: c.roster.GetContacts(),
+		ExtendedLeaseNames: names,
+	}
 }
 
 func (c *Catalog) mergeContacts(effect *pb.UpdateRoster) []*pb.WorkerContact {

@@ -13,6 +13,18 @@ import (
 // timeOrderedVersion is that of the UUIDs whose text has the order of their creation.
 const timeOrderedVersion = 7
 
+// maxFirstStartDelay is stated in nodeprotocol.LateStartProblem.
+const maxFirstStartDelay = 30 * 24 * time.Hour
+
+// isStartedLate reports whether this cluster was created long after its CA. That is more likely a restart
+// with a wrong --archive, on a copy of the credentials from before their first use, than a first start.
+func (c *Core) isStartedLate() bool {
+	if c.config.CACreatedAt.IsZero() || !isTimeOrdered(c.state.ClusterID()) {
+		return false
+	}
+	return time.Unix(uuid.MustParse(c.state.ClusterID()).Time().UnixTime()).Sub(c.config.CACreatedAt) > maxFirstStartDelay
+}
+
 // NewClusterID returns a random ID that records its time.
 func NewClusterID() string { return uuid.Must(uuid.NewV7()).String() }
 

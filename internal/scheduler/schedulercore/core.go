@@ -83,6 +83,8 @@ type Config struct {
 	InitialSettings settings.Settings
 	// FormerClusterID is the last cluster that these credentials have served, or empty.
 	FormerClusterID string
+	// CACreatedAt is the time of `chunksched init`. With the zero value, no first start counts as late.
+	CACreatedAt time.Time
 	// ProofKey authenticates each pb.ArchiveProof. It is secret, and equal on all schedulers that ever serve the cluster.
 	ProofKey []byte
 	// OnLostCommits must start a recovery, because nodes have applied commits that the log lacks. It may be nil.
@@ -121,6 +123,10 @@ type Core struct {
 	// foreignGateway is the last refused gateway. foreignWorkers has one entry for each name, the newest last.
 	foreignGateway foreignNode
 	foreignWorkers []foreignNode
+	// Until foreignGatewayServesUntil, a refused gateway may still have a lease of its cluster.
+	foreignGatewayServesUntil time.Duration
+	// revocationEpoch is that of the last new revocation that this process has applied.
+	revocationEpoch uint64
 	// provenForeignWorker is the last refused worker that had a proof of its cluster.
 	provenForeignWorker foreignNode
 	// sharedSnapshots are those that gateways get in full, by number.
@@ -168,6 +174,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 			c.closeStreams(c.checkRevocation)
 		}
 		c.closeOldGateways(commit.Records)
+		c.observeRevocations(commit.Records)
 		c.pushAssignments(commit)
 		c.pushDelta(commit)
 	}

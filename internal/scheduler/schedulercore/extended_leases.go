@@ -1,8 +1,12 @@
 package schedulercore
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -24,6 +28,37 @@ func (l *leader) extendLeases(barrier *pb.Barrier, now time.Duration) {
 	}
 }
 
+// updateExtendedLeaseNames precedes the proposal of each periodic barrier, so its record precedes the leases, and whatever
+// removes their holders from the roster. A leader that is rewound to before that record gets no vote under them.
+func (l *leader) updateExtendedLeaseNames(barrier *pb.Barrier, now time.Duration) {
+	recorded, names, isExtending := l.fence.extendedLeaseNames, l.getRoster(), barrier.GetExtendedLeaseNanoseconds() > 0
+	hasQuorum := func(roster []string) bool {
+		members := selectCommittee(roster)
+		return 2*countNames(members, func(name string) bool { return l.lacksExtendedLease(name, now) }) < len(members)
+	}
+	switch {
+	case len(recorded) == 0 && !isExtending:
+		return
+	case len(recorded) == 0:
+	case l.state.IsRestoring() && !l.recovery.hasMajority, !l.state.IsRestoring() && !l.isRosterDurable() && hasQuorum(recorded):
+		// A leader with the recorded roster may still be proven.
+		return
+	case !isExtending && l.archive.isConfirmed && l.archive.confirmedAt > l.fence.extendedAt && !hasQuorum(names):
+		names = nil
+	}
+	if !slices.Equal(names, recorded) {
+		l.fence.extendedLeaseNames = names
+		l.core.output.Propose(placement.NewEffectCommand(catalog.NewExtendedLeaseNamesEffect(names)))
+	}
+}
+
+func (l *leader) lacksExtendedLease(name string, now time.Duration) bool {
+	vote, hasReported := l.fence.votes[name]
+	// An earlier report may precede a heartbeat in transit.
+	isCurrent := vote.witness == nil || l.decodeChallenge(vote.witness.GetChallenge(), now) > l.fence.extendedAt
+	return hasReported && isCurrent && !hasExtendedLease(vote.witness) || !l.state.MayHaveExtendedLease(name) || l.fence.lostWorkers[name]
+}
+
 // setExtendedLease leaves the lease as it is while the leader has yet to hear from the archive.
 func setExtendedLease(heartbeat *pb.Heartbeat, barrier *pb.Barrier, witness *pb.WitnessReport) {
 	if length := barrier.GetExtendedLeaseNanoseconds(); length > 0 && heartbeat.GetAcknowledgedSequence() != 0 || !barrier.GetRequestsVotes() && hasExtendedLease(witness) {
@@ -38,12 +73,7 @@ func (l *leader) getExtendedQuorumSequence(members []string, now time.Duration) 
 	if len(members) == 0 || expiredSequence == l.state.Catalog().Sequence() {
 		return l.state.Catalog().Sequence()
 	}
-	sequences := l.listConfirmedSequences(members, func(name string) bool {
-		vote, hasReported := l.fence.votes[name]
-		// An earlier report may precede a heartbeat in transit.
-		isCurrent := vote.witness == nil || l.decodeChallenge(vote.witness.GetChallenge(), now) > l.fence.extendedAt
-		return hasReported && isCurrent && !hasExtendedLease(vote.witness) || !l.state.MayHaveExtendedLease(name) || l.fence.lostWorkers[name]
-	})
+	sequences := l.listConfirmedSequences(members, func(name string) bool { return l.lacksExtendedLease(name, now) })
 	return max(sequences[len(sequences)/2], expiredSequence)
 }
 
@@ -57,4 +87,15 @@ func (l *leader) explainExtendedLeases(now time.Duration) string {
 		return ""
 	}
 	return "most workers have been silent since its outage, so changes wait for up to grace_window; if those are lost, run 'chunksched recover'"
+}
+
+// explainFormerLeases returns "" unless a recovery must wait for workers whose extended leases could prove a rewound leader.
+func (l *leader) explainFormerLeases(now time.Duration) string {
+	names := l.state.Catalog().Roster().GetExtendedLeaseNames()
+	count := countNames(names, l.hasStoredEpoch)
+	if 2*count >= len(names) || l.state.Catalog().IsRecoveringFromLoss() || now-l.startedAt >= l.state.Retention() {
+		return ""
+	}
+	return fmt.Sprintf("half of the workers from the archive's last outage, and has %d of %d; their leases end within the retention, or if no scheduler was rewound, run 'chunksched recover'",
+		count, len(names))
 }

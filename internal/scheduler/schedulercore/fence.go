@@ -40,6 +40,8 @@ type fence struct {
 	isArchivedRosterLost bool
 	// extendedAt is the time of the last barrier that has extended leases, or else the start of the term.
 	extendedAt time.Duration
+	// extendedLeaseNames is that of pb.Roster after this term's proposals.
+	extendedLeaseNames []string
 	// hasConflict means that the log lacks commits. It lasts for the term.
 	hasConflict      bool
 	isRosterProposed bool
@@ -110,6 +112,7 @@ func (l *leader) prepareNextProof(barrier *pb.Barrier, now time.Duration) {
 		l.fence.awaitProof(now)
 		l.extendLeases(barrier, now)
 	}
+	l.updateExtendedLeaseNames(barrier, now)
 }
 
 func (f *fence) awaitProof(now time.Duration) {

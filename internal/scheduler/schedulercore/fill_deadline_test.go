@@ -1,13 +1,14 @@
 package schedulercore_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -50,10 +51,40 @@ func TestFillBesideAGatewayWaitsForAFirstCopyWhileItProgresses(t *testing.T) {
 }
 
 func TestFirstDownloadOfAFillOutlastsNoGatewayLease(t *testing.T) {
-	testenv.ExpectFailure(t, "no lease is renewed")
 	h := startFillBesideAGateway(t)
+	formerNumber := h.machine.State().Catalog().LostHistories()[0].GetLastKnownNumber()
 	h.downloadSlowly(h.workers, h.machine.State().Settings().GraceWindow)
-	require.False(t, h.machine.State().IsRestoring(), "no lease is renewed")
+	require.True(t, h.isFormerLeaseRenewed(&pb.GatewayReport{Applied: formerNumber}), "no lease is renewed")
+	assert.True(t, h.machine.State().IsRestoring(), "the chunk is visible without a copy")
+}
+
+// isFormerLeaseRenewed reports whether a heartbeat acknowledges report with the gateway's own number.
+func (h *harness) isFormerLeaseRenewed(report *pb.GatewayReport) bool {
+	report.Sequence, h.gatewayUpdates = uint64(h.now/time.Millisecond), nil
+	h.core.ReceiveGatewayReport(gatewayStream, report, h.now)
+	h.runFor(5 * time.Second)
+	return slices.ContainsFunc(h.gatewayUpdates, func(update *pb.GatewayUpdate) bool {
+		return update.GetHeartbeat().GetAcknowledgedSequence() == report.GetSequence() && update.GetHeartbeat().GetNumber() == report.GetApplied()
+	})
+}
+
+func TestFillRenewsOnlyTheLeaseOfACurrentGateway(t *testing.T) {
+	h := startFillBesideAGateway(t)
+	formerNumber := h.machine.State().Catalog().LostHistories()[0].GetLastKnownNumber()
+	assert.False(t, h.isFormerLeaseRenewed(&pb.GatewayReport{Applied: formerNumber - 1}), "its snapshot is older than the backup")
+	assert.False(t, h.isFormerLeaseRenewed(&pb.GatewayReport{Applied: formerNumber, BarrierRequested: true}), "it is stale")
+	assert.True(t, h.isFormerLeaseRenewed(&pb.GatewayReport{Applied: formerNumber + 1}))
+	h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect("worker-3")))
+	assert.False(t, h.isFormerLeaseRenewed(&pb.GatewayReport{Applied: formerNumber + 1}), "it lacks a revocation")
+	require.True(t, h.machine.State().IsRestoring())
+}
+
+func TestRecoveryWithoutALossRenewsNoLease(t *testing.T) {
+	h := newHarness(t, 3)
+	formerNumber := h.machine.State().Number()
+	h.recoverFromArchive()
+	h.reportFromGateway(formerNumber)
+	assert.False(t, h.isFormerLeaseRenewed(&pb.GatewayReport{Applied: formerNumber}))
 }
 
 func TestSlowWorkerHoldsNoFillForAReadableChunk(t *testing.T) {

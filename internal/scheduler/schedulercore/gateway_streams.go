@@ -23,6 +23,8 @@ type gatewayStream struct {
 	offer *pb.SnapshotOffer
 	// reportedNumber is the applied number of the last report.
 	reportedNumber uint64
+	// hasLease means that the last report requested no barrier.
+	hasLease bool
 	// lacksParts is as in pb.GatewayReport.
 	lacksParts bool
 }
@@ -76,7 +78,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	lastChange := c.machine.routing.LastChange()
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
 	confirmsEpoch := nodeprotocol.GetEpoch(stream.reportedNumber) < nodeprotocol.GetEpoch(report.GetApplied())
-	stream.reportedNumber = report.GetApplied()
+	stream.reportedNumber, stream.hasLease = report.GetApplied(), !report.GetBarrierRequested()
 	c.queueGatewayReport(report, confirmsChange || confirmsEpoch, now)
 }
 
@@ -87,6 +89,10 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 	batch := c.findAcknowledgedBatch(barrier)
 	for _, stream := range c.gateways.all {
 		if !stream.isSynchronized {
+			if c.canRenewFormerLease(stream) && stream.acknowledgeBatch(batch) {
+				heartbeat := &pb.Heartbeat{Number: stream.reportedNumber, AcknowledgedSequence: stream.acknowledged}
+				c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
+			}
 			continue
 		}
 		if stream.acknowledgeBatch(batch) || barrier.GetPeriodic() {
@@ -94,6 +100,26 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 			heartbeat.ArchivedSequence = c.state.AnnouncedSequence()
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)
 			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
+		}
+	}
+}
+
+// canRenewFormerLease lets a gateway serve its snapshot until the first one after an accepted loss, which may wait for downloads.
+// That snapshot must not be older than the backup, and only the first one can bring the gateway a new revocation.
+func (c *Core) canRenewFormerLease(stream *gatewayStream) bool {
+	current := c.state.Catalog()
+	if !c.state.IsRestoring() || !current.IsEpochFromBackup() || !stream.hasLease || c.revocationEpoch == current.Epoch() {
+		return false
+	}
+	losses := current.LostHistories()
+	return stream.reportedNumber >= losses[len(losses)-1].GetLastKnownNumber() && c.precedesAcceptedLoss(stream.reportedNumber)
+}
+
+// observeRevocations ignores those that workers return, which gateways have had.
+func (c *Core) observeRevocations(records []*pb.CatalogRecord) {
+	for _, record := range records {
+		if revocation := record.GetEffect().GetRevokeNode(); revocation != nil && !revocation.GetIsRepeated() {
+			c.revocationEpoch = c.state.Catalog().Epoch()
 		}
 	}
 }

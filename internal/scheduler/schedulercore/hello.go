@@ -53,7 +53,9 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 			node.provenEpoch = nodeprotocol.GetEpoch(hello.GetArchiveProof().GetEpochStart())
 			c.provenForeignWorker = foreignNode{clusterID: hello.GetClusterId(), expiresAt: expiresAt}
 		}
-		c.recordForeignNode(node, isGateway)
+		if c.recordForeignNode(node, isGateway); isGateway && !hello.GetIsStale() {
+			c.foreignGatewayServesUntil = expiresAt
+		}
 		if err := c.CheckNotAwaitingRestore(now); err != nil && !c.hasPublished() {
 			// These gateways connected first. Their next Welcome makes them discard the empty snapshot.
 			for _, header := range c.gateways.listHeaders() {
@@ -151,6 +153,9 @@ func (c *Core) findWaitingNode(now time.Duration) foreignNode {
 	if former := c.config.FormerClusterID; former != "" && former != c.state.ClusterID() && !c.IsInUse() {
 		return foreignNode{clusterID: former}
 	}
+	if c.config.FormerClusterID == "" && !c.IsInUse() && !c.hasPublished() && c.isStartedLate() {
+		return foreignNode{clusterID: nodeprotocol.UnknownClusterID}
+	}
 	return foreignNode{}
 }
 
@@ -182,6 +187,8 @@ func (c *Core) CheckNotAwaitingRestore(now time.Duration) error {
 	switch {
 	case node.clusterID == "":
 		return nil
+	case node.name == "" && node.clusterID == nodeprotocol.UnknownClusterID:
+		return catalog.Errorf(catalog.Conflict, nodeprotocol.LateStartProblem)
 	case node.name == "":
 		return catalog.Errorf(catalog.Conflict, "these schedulers have no chunks, and their credentials have served cluster %q: correct --archive and empty their data directories, "+
 			"or restore that cluster's backup; or, if this cluster is meant to be new, create new credentials with 'chunksched init'", node.clusterID)

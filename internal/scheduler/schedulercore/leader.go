@@ -88,6 +88,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
 	l.recovery, l.fence = resumeRecovery(core.timers, now), newFence(now)
+	l.fence.extendedLeaseNames = current.Catalog().Roster().GetExtendedLeaseNames()
 	l.archive = newArchiveProgress(current, now)
 	l.oldGateway = resumeOldGatewayTimer(core, now)
 	l.workers.initialize(core, now)

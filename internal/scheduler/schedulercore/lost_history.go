@@ -6,6 +6,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // This file covers a recovery from a backup, or from an archive that was rolled back. Only the nodes know of the history that followed it.
@@ -33,6 +34,10 @@ func (c *Core) findRollback(number, sequence uint64) uint64 {
 func (l *leader) observeRollback(lastKnownNumber uint64) {
 	if lastKnownNumber == 0 {
 		return
+	}
+	if known := l.core.GetRolledBackNumber(); l.state.IsRestoring() && l.state.CommandVersion() >= 5 && (known == 0 || lastKnownNumber < known) {
+		// The witness may never report to the next leader.
+		l.core.output.Propose(placement.NewEffectCommand(catalog.NewRollbackEffect(lastKnownNumber)))
 	}
 	l.witnesses.rolledBackNumber = min(cmp.Or(l.witnesses.rolledBackNumber, lastKnownNumber), lastKnownNumber)
 	if !l.state.IsRestoring() && !l.fence.hasConflict {
@@ -104,7 +109,7 @@ func (l *leader) mayServeLostHistory(now time.Duration) bool {
 		return false
 	case l.gateways.byName.Len() == 0:
 		// A refused gateway tries each scheduler about once in each timeout.
-		return current.IsRecoveringFromLoss() && (now-l.startedAt < 2*l.getFenceTimeout() || now < l.core.foreignGateway.expiresAt)
+		return current.IsRecoveringFromLoss() && (now-l.startedAt < 2*l.getFenceTimeout() || now < l.core.foreignGatewayServesUntil)
 	case l.state.IsRestoring():
 		return current.IsRecoveringFromLoss()
 	}

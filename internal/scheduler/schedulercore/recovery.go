@@ -129,6 +129,9 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 			}
 			return fmt.Sprintf("a majority of the workers, and has %d of %d; if the others are lost and no former scheduler runs, run 'chunksched recover'", count, len(roster))
 		}
+		if reason := l.explainFormerLeases(step.Now); reason != "" {
+			return reason
+		}
 		l.recovery.hasMajority, l.recovery.majorityAt = true, step.Now
 	}
 	switch waited := step.Now - l.recovery.majorityAt; {
@@ -149,11 +152,16 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 	return l.findAwaitedDownloads(step)
 }
 
-// hasLeftFormerEpoch relies on a worker reporting no number of an epoch that is not on its disk,
-// and on a former leader refusing a revoked worker.
+// hasLeftFormerEpoch relies on a former leader refusing a revoked worker. One that is rewound
+// to before the revocation does not, but gets that worker's vote only under an extended lease.
 func (l *leader) hasLeftFormerEpoch(name string) bool {
+	return l.state.IsRevoked(name) || l.hasStoredEpoch(name)
+}
+
+// hasStoredEpoch relies on a worker reporting no number of an epoch that is not on its disk.
+func (l *leader) hasStoredEpoch(name string) bool {
 	tracker := l.workers.byName[name]
-	return l.state.IsRevoked(name) || tracker != nil && nodeprotocol.GetEpoch(tracker.applied) == nodeprotocol.GetEpoch(l.state.Number())
+	return tracker != nil && nodeprotocol.GetEpoch(tracker.applied) == nodeprotocol.GetEpoch(l.state.Number())
 }
 
 func (l *leader) hasIncompleteInventory() bool {

@@ -95,7 +95,7 @@ func (l *leader) findAwaitedDownloads(step *planner.Step) string {
 	}
 	d.remainingBytes = remainingBytes
 	if l.state.Catalog().IsRecoveringFromLoss() {
-		// Only chunks without a copy remain after the first deadline. The leases are for a history that is discarded anyway.
+		// Only chunks without a copy remain after the first deadline. canRenewFormerLease covers this wait.
 		deadline = d.progressAt + l.getDownloadTimeout()
 	}
 	// Space becomes free only a retention after the first snapshot, so a download that no worker can take is not awaited.

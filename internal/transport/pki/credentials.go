@@ -109,6 +109,9 @@ func (c *Credentials) Authority() *Authority { return c.authority }
 // CAFingerprint returns the SHA-256 of the CA certificate.
 func (c *Credentials) CAFingerprint() [sha256.Size]byte { return sha256.Sum256(c.ca.Raw) }
 
+// GetCACreationTime returns when the cluster's CA was created, by the clock of its creator.
+func (c *Credentials) GetCACreationTime() time.Time { return c.ca.NotBefore.Add(clockSkew) }
+
 // ExpiresAt returns the end of the current certificate's validity.
 func (c *Credentials) ExpiresAt() time.Time { return c.certificate.Load().Leaf.NotAfter }
 

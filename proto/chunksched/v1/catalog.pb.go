@@ -196,6 +196,8 @@ type CatalogEffect struct {
 	//	*CatalogEffect_RecordUsage
 	//	*CatalogEffect_RaiseCommandVersion
 	//	*CatalogEffect_RecordCommitAges
+	//	*CatalogEffect_RecordRollback
+	//	*CatalogEffect_SetExtendedLeaseNames
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
 	Call          *Call `protobuf:"bytes,30,opt,name=call,proto3" json:"call,omitempty"`
@@ -573,6 +575,24 @@ func (x *CatalogEffect) GetRecordCommitAges() *CommitAges {
 	return nil
 }
 
+func (x *CatalogEffect) GetRecordRollback() uint64 {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_RecordRollback); ok {
+			return x.RecordRollback
+		}
+	}
+	return 0
+}
+
+func (x *CatalogEffect) GetSetExtendedLeaseNames() *NameList {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_SetExtendedLeaseNames); ok {
+			return x.SetExtendedLeaseNames
+		}
+	}
+	return nil
+}
+
 func (x *CatalogEffect) GetCall() *Call {
 	if x != nil {
 		return x.Call
@@ -751,6 +771,16 @@ type CatalogEffect_RecordCommitAges struct {
 	RecordCommitAges *CommitAges `protobuf:"bytes,520,opt,name=record_commit_ages,json=recordCommitAges,proto3,oneof"`
 }
 
+type CatalogEffect_RecordRollback struct {
+	// The value for CatalogHeader.rolled_back_number.
+	RecordRollback uint64 `protobuf:"varint,561,opt,name=record_rollback,json=recordRollback,proto3,oneof"`
+}
+
+type CatalogEffect_SetExtendedLeaseNames struct {
+	// The value for Roster.extended_lease_names.
+	SetExtendedLeaseNames *NameList `protobuf:"bytes,562,opt,name=set_extended_lease_names,json=setExtendedLeaseNames,proto3,oneof"`
+}
+
 func (*CatalogEffect_Initialize) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CreateDataset) isCatalogEffect_Effect() {}
@@ -824,6 +854,10 @@ func (*CatalogEffect_RecordUsage) isCatalogEffect_Effect() {}
 func (*CatalogEffect_RaiseCommandVersion) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_RecordCommitAges) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_RecordRollback) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_SetExtendedLeaseNames) isCatalogEffect_Effect() {}
 
 // Call identifies an API call across its attempts.
 type Call struct {
@@ -1306,7 +1340,9 @@ func (x *SetDraining) GetDraining() bool {
 type RevokeNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A node's name, or the result of nodeprotocol.FormatRevokedOperator.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A worker has returned it from a lost history.
+	IsRepeated    bool `protobuf:"varint,561,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1382,13 @@ func (x *RevokeNode) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RevokeNode) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
 }
 
 // SubmitChange is a resolved ChangeRequest.
@@ -3570,9 +3613,11 @@ type Roster struct {
 	PreviousNames []string `protobuf:"bytes,2,rep,name=previous_names,json=previousNames,proto3" json:"previous_names,omitempty"`
 	Sequence      uint64   `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Sorted by name: every registered worker, and those that a recovery has missed within the retention.
-	Contacts      []*WorkerContact `protobuf:"bytes,10,rep,name=contacts,proto3" json:"contacts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Contacts []*WorkerContact `protobuf:"bytes,10,rep,name=contacts,proto3" json:"contacts,omitempty"`
+	// The roster of which a majority may have extended leases, or empty. Neither an update nor a revocation ends those.
+	ExtendedLeaseNames []string `protobuf:"bytes,561,rep,name=extended_lease_names,json=extendedLeaseNames,proto3" json:"extended_lease_names,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -3629,6 +3674,13 @@ func (x *Roster) GetSequence() uint64 {
 func (x *Roster) GetContacts() []*WorkerContact {
 	if x != nil {
 		return x.Contacts
+	}
+	return nil
+}
+
+func (x *Roster) GetExtendedLeaseNames() []string {
+	if x != nil {
+		return x.ExtendedLeaseNames
 	}
 	return nil
 }
@@ -3711,7 +3763,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xa9\x11\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xaa\x12\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3758,7 +3810,9 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x11revoke_invitation\x18\xca\x01 \x01(\tH\x00R\x10revokeInvitation\x12@\n" +
 	"\frecord_usage\x18\xcb\x01 \x01(\v2\x1a.chunksched.v1.RecordUsageH\x00R\vrecordUsage\x125\n" +
 	"\x15raise_command_version\x18\xf4\x03 \x01(\rH\x00R\x13raiseCommandVersion\x12J\n" +
-	"\x12record_commit_ages\x18\x88\x04 \x01(\v2\x19.chunksched.v1.CommitAgesH\x00R\x10recordCommitAges\x12'\n" +
+	"\x12record_commit_ages\x18\x88\x04 \x01(\v2\x19.chunksched.v1.CommitAgesH\x00R\x10recordCommitAges\x12*\n" +
+	"\x0frecord_rollback\x18\xb1\x04 \x01(\x04H\x00R\x0erecordRollback\x12S\n" +
+	"\x18set_extended_lease_names\x18\xb2\x04 \x01(\v2\x17.chunksched.v1.NameListH\x00R\x15setExtendedLeaseNames\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
@@ -3797,10 +3851,12 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06author\x18\x02 \x01(\tR\x06author\"=\n" +
 	"\vSetDraining\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\" \n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"B\n" +
 	"\n" +
 	"RevokeNode\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xd4\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vis_repeated\x18\xb1\x04 \x01(\bR\n" +
+	"isRepeated\"\xd4\x02\n" +
 	"\fSubmitChange\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.CatalogChangeR\x06change\x121\n" +
 	"\x04adds\x18\x02 \x03(\v2\x1d.chunksched.v1.CatalogVersionR\x04adds\x12\x12\n" +
@@ -4011,13 +4067,14 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x13used_at_nanoseconds\x18\x03 \x01(\x03R\x11usedAtNanoseconds\x12+\n" +
 	"\x11awaits_submission\x18\x04 \x01(\bR\x10awaitsSubmission\x12\x1c\n" +
 	"\tcollected\x18\x05 \x01(\bR\tcollected\x12\x1c\n" +
-	"\tinherited\x18\x06 \x01(\bR\tinherited\"\x9b\x01\n" +
+	"\tinherited\x18\x06 \x01(\bR\tinherited\"\xce\x01\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12%\n" +
 	"\x0eprevious_names\x18\x02 \x03(\tR\rpreviousNames\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x128\n" +
 	"\bcontacts\x18\n" +
-	" \x03(\v2\x1c.chunksched.v1.WorkerContactR\bcontacts\"\xb2\x01\n" +
+	" \x03(\v2\x1c.chunksched.v1.WorkerContactR\bcontacts\x121\n" +
+	"\x14extended_lease_names\x18\xb1\x04 \x03(\tR\x12extendedLeaseNames\"\xb2\x01\n" +
 	"\fUpdateRoster\x12\x14\n" +
 	"\x05added\x18\x01 \x03(\tR\x05added\x12\x18\n" +
 	"\aremoved\x18\x02 \x03(\tR\aremoved\x12G\n" +
@@ -4125,55 +4182,56 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	41, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
 	42, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
 	19, // 24: chunksched.v1.CatalogEffect.record_commit_ages:type_name -> chunksched.v1.CommitAges
-	3,  // 25: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	43, // 26: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	39, // 27: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	28, // 28: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
-	25, // 29: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	44, // 30: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	32, // 31: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	44, // 32: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	45, // 33: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
-	21, // 34: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
-	24, // 35: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
-	25, // 36: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	27, // 37: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	28, // 38: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	32, // 39: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	33, // 40: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	34, // 41: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	40, // 42: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
-	46, // 43: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
-	39, // 44: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	35, // 45: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
-	17, // 46: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
-	22, // 47: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	23, // 48: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
-	19, // 49: chunksched.v1.CatalogHeader.commit_ages:type_name -> chunksched.v1.CommitAges
-	47, // 50: chunksched.v1.CatalogHeader.served_batches:type_name -> chunksched.v1.ServedBatch
-	37, // 51: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	44, // 52: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 53: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	48, // 54: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	45, // 55: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	26, // 56: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
-	25, // 57: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
-	49, // 58: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	50, // 59: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	50, // 60: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	51, // 61: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	50, // 62: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
-	50, // 63: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	25, // 64: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 65: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 66: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	52, // 67: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	52, // 68: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	6,  // 25: chunksched.v1.CatalogEffect.set_extended_lease_names:type_name -> chunksched.v1.NameList
+	3,  // 26: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
+	43, // 27: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	39, // 28: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	28, // 29: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	25, // 30: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
+	44, // 31: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	32, // 32: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	44, // 33: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	45, // 34: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	21, // 35: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
+	24, // 36: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
+	25, // 37: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
+	27, // 38: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	28, // 39: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	32, // 40: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	33, // 41: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	34, // 42: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	40, // 43: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
+	46, // 44: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
+	39, // 45: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	35, // 46: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	17, // 47: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
+	22, // 48: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
+	23, // 49: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
+	19, // 50: chunksched.v1.CatalogHeader.commit_ages:type_name -> chunksched.v1.CommitAges
+	47, // 51: chunksched.v1.CatalogHeader.served_batches:type_name -> chunksched.v1.ServedBatch
+	37, // 52: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	44, // 53: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 54: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	48, // 55: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	45, // 56: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	26, // 57: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
+	25, // 58: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
+	49, // 59: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	50, // 60: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	50, // 61: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	51, // 62: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	50, // 63: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
+	50, // 64: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	25, // 65: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 66: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 67: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	52, // 68: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	52, // 69: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -4221,6 +4279,8 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_RecordUsage)(nil),
 		(*CatalogEffect_RaiseCommandVersion)(nil),
 		(*CatalogEffect_RecordCommitAges)(nil),
+		(*CatalogEffect_RecordRollback)(nil),
+		(*CatalogEffect_SetExtendedLeaseNames)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_catalog_proto_msgTypes[19].OneofWrappers = []any{

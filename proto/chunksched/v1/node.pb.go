@@ -146,6 +146,8 @@ type Hello struct {
 	HasNoChunks bool `protobuf:"varint,6,opt,name=has_no_chunks,json=hasNoChunks,proto3" json:"has_no_chunks,omitempty"`
 	// Gateways only.
 	Offer *SnapshotOffer `protobuf:"bytes,170,opt,name=offer,proto3" json:"offer,omitempty"`
+	// Gateways only: it has no lease, and so refuses queries.
+	IsStale bool `protobuf:"varint,561,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	// Workers only: the highest one of a Heartbeat.
 	ArchiveProof *ArchiveProof `protobuf:"bytes,171,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
 	// Workers only, with archive_proof: the names that the worker knows to be revoked, unless they exceed a report's limit for a list.
@@ -224,6 +226,13 @@ func (x *Hello) GetOffer() *SnapshotOffer {
 		return x.Offer
 	}
 	return nil
+}
+
+func (x *Hello) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
 }
 
 func (x *Hello) GetArchiveProof() *ArchiveProof {
@@ -4780,7 +4789,7 @@ var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xde\x02\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xfa\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -4788,7 +4797,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12#\n" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x12\"\n" +
 	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunks\x123\n" +
-	"\x05offer\x18\xaa\x01 \x01(\v2\x1c.chunksched.v1.SnapshotOfferR\x05offer\x12A\n" +
+	"\x05offer\x18\xaa\x01 \x01(\v2\x1c.chunksched.v1.SnapshotOfferR\x05offer\x12\x1a\n" +
+	"\bis_stale\x18\xb1\x04 \x01(\bR\aisStale\x12A\n" +
 	"\rarchive_proof\x18\xab\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12$\n" +
 	"\rrevoked_nodes\x18\xac\x01 \x03(\tR\frevokedNodesJ\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\v\"\xa5\x01\n" +
