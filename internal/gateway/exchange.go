@@ -145,6 +145,10 @@ func (e *exchange) pinSnapshot(minNumber uint64) error {
 	if err == nil && query.Snapshot().Number() < minNumber {
 		query, err = pin(e.server.router, ctx, minNumber)
 	}
+	if errors.Is(err, router.ErrStale) {
+		// Clients that retry at once would otherwise take the CPU time that the renewal needs.
+		e.server.gate.AwaitRefusal(ctx)
+	}
 	if errors.Is(err, router.ErrSnapshotBehind) || errors.Is(err, router.ErrStale) || errors.Is(err, router.ErrSnapshotLost) {
 		// The refusal tells the client how far the gateway is.
 		query, _ = e.server.router.PinAllowingStale(ctx, 0)

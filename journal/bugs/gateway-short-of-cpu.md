@@ -5,7 +5,7 @@
 
 | cause | fix | cost | test |
 | --- | --- | --- | --- |
-| In `stalls`, a temporary excess counted as an overload. The gate refused 1,127 queries, at most 4.3 s old, as the excess ended. | An excess below 40% may queue for 5 s, unless the oldest queries time out. | A lasting excess of 20% is refused after about 30 s, not 8, and its backlog takes longer to drain. `TestMildExcessIsRefusedOnlyOnceItHasAccumulated` demands a refusal after a wait of 1.3 s, which `stalls` forbids, so it is expected to fail. | `TestTemporaryMildExcessIsServed`, `TestMildExcessIsRefusedSoonIfItsClientsTimeOut` |
+| In `stalls`, a temporary excess counted as an overload. The gate refused 1,127 queries, at most 4.3 s old, as the excess ended. | An excess below 40% may queue for 5 s, unless the oldest queries time out. | A lasting excess of 20% is refused after about 30 s, not 8, and its backlog takes longer to drain. A test that demanded a refusal after a wait of 1.3 s, which `stalls` forbids, [was wrong](admission-tests-contradict-each-other.md). | `TestTemporaryMildExcessIsServed`, `TestMildExcessIsRefusedSoonIfItsClientsTimeOut` |
 | An outage admitted 20 further queries a second. Their duplicate reads and handshakes ran when it ended, and the first second had less than half the throughput. | [Reverted](blocked-reads.md): after 1 s, that rate fell gradually to 5, as in the runs below. In one run each, a gateway had about 110 running queries instead of 165, and 840 bypass attempts instead of 1,166. | If every running query is blocked, a healthy one behind them was refused sooner. | |
 | The wait counts toward `max_query_duration`, so with a short one, a query of a mild excess started too late to finish. | Such an excess queues for at most 3/8 of that limit. | Earlier refusals below a limit of 14 s. An answer that needs more than the rest can still time out, as after a burst: its duration is unknown at admission, and a later deadline would break the rule `deadline`. | `TestQueuedQueryKeepsTimeForItsAnswer` |
 | A process on shared cores always finds a long run queue, so its limit fell below the number of clients that had stopped reading. In virtual time, it refused 3,300 of 3,600 queries at 30% of its capacity. | Small answers that are in a write do not count toward the minimum limit. | More stalled answers at once, up to the limit of concurrent queries. | `TestStalledClientsTakeNoSlotsOfASaturatedProcess` |

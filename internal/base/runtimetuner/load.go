@@ -42,12 +42,12 @@ type thread struct {
 
 // NewLoadMeter starts the first interval.
 func NewLoadMeter() *LoadMeter {
-	return &LoadMeter{sampledAt: time.Now(), cpuTime: readCPUTime(), threads: map[string]*thread{}}
+	return &LoadMeter{sampledAt: time.Now(), cpuTime: ReadCPUTime(), threads: map[string]*thread{}}
 }
 
 // MeasureLoad ends an interval. The first one of a busy period has no Runnable threads.
 func (m *LoadMeter) MeasureLoad() Load {
-	now, cpuTime := time.Now(), readCPUTime()
+	now, cpuTime := time.Now(), ReadCPUTime()
 	elapsed := float64(now.Sub(m.sampledAt))
 	load := Load{Running: float64(cpuTime-m.cpuTime) / elapsed}
 	m.sampledAt, m.cpuTime = now, cpuTime
@@ -97,7 +97,8 @@ func (t *thread) readDelayIncrease() time.Duration {
 	return t.queueDelay - previous
 }
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the CPU time that the process has used.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -29,7 +29,7 @@ func TestParallelismRisesAtOnceAndFallsSlowly(t *testing.T) {
 func TestLoadMeterSeesBusyThread(t *testing.T) {
 	meter := NewLoadMeter()
 	defer meter.Close()
-	for startTime := readCPUTime(); readCPUTime()-startTime < 20*time.Millisecond; {
+	for startTime := ReadCPUTime(); ReadCPUTime()-startTime < 20*time.Millisecond; {
 		runtime.Gosched()
 	}
 	load := meter.MeasureLoad()

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
 
@@ -27,41 +28,70 @@ const congestedLengthPerProcessor = 32
 // congestionPollInterval is less than the shortest answers need to drain that queue.
 const congestionPollInterval = 2 * time.Millisecond
 
+const (
+	// cpuShareInterval is the time constant of backpressure.cpuShare.
+	cpuShareInterval = 250 * time.Millisecond
+	// minCPUShare keeps the rates positive after a pause of the process.
+	minCPUShare = 0.02
+)
+
 // backpressure bounds the CPU time that excess load takes. A refusal costs
 // a large part of what a short answer does, and a connection costs more.
 type backpressure struct {
-	processorCount              float64
-	promptRefusals, connections *rate.Limiter
-	// delayedRefusals is no rate.Limiter, to which a cancelled wait would not return its token.
-	delayedRefusals *time.Ticker
+	processorCount                               float64
+	promptRefusals, delayedRefusals, connections *rate.Limiter
+	// firstDelayed has an element while a refusal polls for a token. The others wait for it in arrival order.
+	firstDelayed chan struct{}
+	// cpuShare is a moving average of the part of one processor that the process can get, at most 1. Only Gate.Run uses it.
+	cpuShare float64
 }
 
-func newBackpressure(processorCount int) backpressure {
+func newBackpressure(processorCount int) *backpressure {
 	newRateLimiter := func(perSecond int) *rate.Limiter { return rate.NewLimiter(rate.Limit(perSecond), perSecond/2) }
-	return backpressure{
+	return &backpressure{
 		processorCount:  float64(processorCount),
 		promptRefusals:  newRateLimiter(promptRefusalRate * processorCount),
+		delayedRefusals: newRateLimiter(delayedRefusalRate * processorCount),
 		connections:     newRateLimiter(connectionRate * processorCount),
-		delayedRefusals: time.NewTicker(time.Second / time.Duration(delayedRefusalRate*processorCount)),
+		firstDelayed:    make(chan struct{}, 1),
+		cpuShare:        1,
 	}
 }
 
-// observeAnswerRate lowers the rates of a gateway whose answers already free its connections often.
-func (b backpressure) observeAnswerRate(perSecond float64) {
-	share := max(1-perSecond/(promptRefusalRate*b.processorCount), minRateShare)
-	b.promptRefusals.SetLimit(rate.Limit(share * promptRefusalRate * b.processorCount))
+// observeSleep takes a sleep of sampleInterval that has lasted for elapsed, during which the process has used cpuTime.
+// An idle process wakes in time. One that is late, as under a CPU quota, has used all that it could get.
+func (b *backpressure) observeSleep(elapsed, cpuTime time.Duration) {
+	share := 1.0
+	if elapsed > 2*sampleInterval {
+		share = min(max(float64(cpuTime)/float64(elapsed), minCPUShare), 1)
+	}
+	b.cpuShare += (share - b.cpuShare) * min(float64(elapsed)/float64(cpuShareInterval), 1)
+}
+
+// adjustRates applies cpuShare, and lowers the rates of a gateway whose answers already free its connections often.
+func (b *backpressure) adjustRates(answersPerSecond float64) {
+	processorCount := b.processorCount * b.cpuShare
+	setRate := func(limiter *rate.Limiter, maxRate, share float64) {
+		limiter.SetLimit(rate.Limit(share * maxRate * processorCount))
+		limiter.SetBurst(int(maxRate * processorCount / 2))
+	}
+	share := max(1-answersPerSecond/(promptRefusalRate*processorCount), minRateShare)
+	setRate(b.promptRefusals, promptRefusalRate, share)
+	setRate(b.delayedRefusals, delayedRefusalRate, 1)
 	// Connections are reduced later, because no timeout of the gateway bounds their wait.
-	b.connections.SetLimit(rate.Limit(min(2*share, 1) * connectionRate * b.processorCount))
+	setRate(b.connections, connectionRate, min(2*share, 1))
 }
 
 // awaitRefusal returns when a refusal may be sent. Until then, its connection sends no other request.
-func (b backpressure) awaitRefusal(ctx context.Context) {
+func (b *backpressure) awaitRefusal(ctx context.Context) {
 	hasToken := b.promptRefusals.Allow()
 	if hasToken {
 		return
 	}
 	select {
-	case <-b.delayedRefusals.C:
+	case b.firstDelayed <- struct{}{}:
+		ctxtime.Poll(ctx, congestionPollInterval, func() bool { return b.delayedRefusals.Allow() || b.promptRefusals.Allow() })
+		<-b.firstDelayed
 	case <-ctx.Done():
 	}
 }

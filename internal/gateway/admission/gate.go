@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
@@ -60,7 +61,7 @@ var ErrOverloaded = errors.New("the gateway could not start the query in time, b
 type Gate struct {
 	processorCount int
 	countRunnable  func() int
-	backpressure   backpressure
+	backpressure   *backpressure
 	queueSlots     *httpserver.ClientLimit
 	queueLength    atomic.Int64
 	// yieldingCount is the part of the run queue that belongs to ClassLarge.
@@ -120,6 +121,12 @@ func (g *Gate) Acquire(ctx context.Context, slot *Slot, class Class, client http
 		g.backpressure.awaitRefusal(ctx)
 	}
 	return err
+}
+
+// AwaitRefusal applies the rate of refusals to one that does not come from Acquire.
+func (g *Gate) AwaitRefusal(ctx context.Context) {
+	g.wakeAdjustment()
+	g.backpressure.awaitRefusal(ctx)
 }
 
 // wakeAdjustment makes Run adjust the limits until they are settled.
@@ -186,14 +193,17 @@ func (g *Gate) Run(ctx context.Context, getQueryTimeout func() time.Duration) {
 
 func (g *Gate) adjustUntilSettled(ctx context.Context, getQueryTimeout func() time.Duration) {
 	expiredAt, answerCount := time.Now(), 0
+	sampledAt, sampledCPUTime := expiredAt, runtimetuner.ReadCPUTime()
 	for ctxtime.Sleep(ctx, sampleInterval) {
-		now := time.Now()
+		now, cpuTime := time.Now(), runtimetuner.ReadCPUTime()
+		g.backpressure.observeSleep(now.Sub(sampledAt), cpuTime-sampledCPUTime)
+		sampledAt, sampledCPUTime = now, cpuTime
 		answerCount += g.adjustLimits(g.countRunnable(), now)
 		elapsed := now.Sub(expiredAt)
 		if elapsed < expiryInterval {
 			continue
 		}
-		g.backpressure.observeAnswerRate(float64(answerCount) / elapsed.Seconds())
+		g.backpressure.adjustRates(float64(answerCount) / elapsed.Seconds())
 		isSettled := g.refuseExpired(getQueryTimeout(), now)
 		if isSettled {
 			return

@@ -70,9 +70,10 @@ type workload struct {
 	// isPredictedBlocked is the result of IsBlocked.
 	isPredictedBlocked bool
 
-	mutex        sync.Mutex
-	waits        []time.Duration
-	refusalCount atomic.Int64
+	mutex sync.Mutex
+	// waits belong to admitted queries.
+	waits, refusalWaits []time.Duration
+	refusalCount        atomic.Int64
 }
 
 func (w *workload) IsBlocked() bool { return w.isPredictedBlocked }
@@ -142,6 +143,7 @@ func (s *simulation) acquireSlot(w *workload, client httpserver.Client, slot *Sl
 	if err == nil {
 		w.waits = append(w.waits, time.Since(startedAt))
 	} else if errors.Is(err, ErrOverloaded) {
+		w.refusalWaits = append(w.refusalWaits, time.Since(startedAt))
 		w.refusalCount.Add(1)
 	}
 	return err
