@@ -53,6 +53,8 @@ type Read struct {
 	replacementEndsAt time.Duration
 	// requiredSpeedup is how much faster than the winner a replacement must promise to be.
 	requiredSpeedup float64
+	// permitWorker is the worker whose permit for duplicates the read holds, or nil.
+	permitWorker *snapshot.Worker
 
 	// Each timer is Never unless it is running.
 	hedgeAt, bypassAt, retryAt time.Duration
@@ -104,6 +106,7 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		return
 	}
 	r.exhausted = true
+	r.releaseUnusedDuplicatePermit()
 	// A restart is faster than the repair of a replaced version. An agreement decides for all its voters.
 	if r.isReplaced() && r.request.Operator == "" && !r.isComputing(now) && r.output.TryRestart() {
 		r.failRead(ErrRestart)
@@ -338,6 +341,7 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 
 // Cancel abandons all pending attempts and stops the timers.
 func (r *Read) Cancel() {
+	r.releaseDuplicatePermit()
 	r.replacementEndsAt = 0
 	r.active, r.hedgeAt, r.bypassAt, r.retryAt = false, timeline.Never, timeline.Never, timeline.Never
 	for index := range r.candidates {
@@ -412,6 +416,8 @@ func (r *Read) Tick(now time.Duration) {
 	case mustContinue:
 		r.hedgeAt, r.bypassAt = timeline.Never, timeline.Never
 		r.continueRead(RetryAttempt, now)
+	case now >= r.bypassAt && !r.tryDuplicate(now):
+		r.bypassAt = now + r.selector.getHeartbeatInterval()
 	case now >= r.bypassAt:
 		r.hedgeAt, r.bypassAt = timeline.Never, timeline.Never
 		r.continueRead(BypassAttempt, now)

@@ -51,6 +51,8 @@ type workerHealth struct {
 	// ejectionCount is the number of ejections since the last complete answer.
 	ejectionCount uint8
 	ejected       bool
+	// isDuplicatePermitTaken belongs to Read.tryDuplicate.
+	isDuplicatePermitTaken bool
 }
 
 // Selector holds what all reads of a gateway share: the newest snapshot, each
