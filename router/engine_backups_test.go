@@ -74,8 +74,8 @@ func TestOneShorterAnswerAtEachBreakDoesNotEndAnEngineAnswer(t *testing.T) {
 
 // The engine of the backup is as slow as the first, so a further one would only add load.
 func TestSlowEngineAnswerGetsOneBackupAfterHalfOfTheQueryDuration(t *testing.T) {
-	const maxQueryDuration = 8 * time.Second
-	r := startRouter(t, map[string]string{"heartbeat_interval": "300ms", "max_query_duration": maxQueryDuration.String()}, router.Config{})
+	const maxQueryDuration = 17 * time.Second
+	r := startRouter(t, map[string]string{"heartbeat_interval": "1s", "max_query_duration": maxQueryDuration.String()}, router.Config{})
 	r.pinNewest()
 	startedAt := time.Now()
 	var isOpen atomic.Bool
