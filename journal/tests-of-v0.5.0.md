@@ -52,12 +52,12 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 
 At a load average of about 250, `TestHistoryOfPartsKeepsPromises` failed once with `stale_snapshot` 6 s after a recovery, and once with engine queries that waited through a scheduler outage of 38 s. Its recoveries took about half as long again as those of v0.4.0. `TestSchedulersWithVerySlowDisksCommitACommand` timed out once; on a quieter machine both builds took 50 s.
 
-At a load average of about 275, three histories of one run had `stale_snapshot` after 2 to 4 s without a renewal and without a fault. The excuse for that error now needs a fault within the first half of the 4 s lease. A stall of the shared disk is suspected, and was not shown.
+At a load average of about 275, three histories of one run had `stale_snapshot` after 2 to 4 s without a renewal and without a fault. The excuse for that error now needs a fault within the first half of the 4 s lease. The probable cause is the shared disk: a renewal waits for the schedulers' fsyncs, and [a delay of 150 ms for each](bugs/short-grace-window-turns-stale.md#slow-disks) gives the same error.
 
 ## Leads, only read
 
-- A recovery merges served batches without comparing their sequences. `RetainSnapshot` ignores version URLs from before a recovery. Hedges before an answer's first byte occupy engine slots.
-- After an upgrade, gateways refuse snapshots that precede a recreation under v0.4.0 (seen once). A wrong `--config` could make a copy of a cluster that v0.3.0 created, while its nodes are down. A filter can wait `--queue-timeout` twice.
+- A recovery merges served batches without comparing their sequences. `RetainSnapshot` ignores version URLs from before a recovery.
+- After an upgrade, gateways refuse snapshots that precede a recreation under v0.4.0 (seen once). A wrong `--config` could make a copy of a cluster that v0.3.0 created, while its nodes are down.
 - A leader that alone is cut off from the workers takes 6 s for each change (seen once), and its probes may not keep up with 2,000 workers.
 - On workers limited to 200 kB/s, a scan took 1.7 times as long as with v0.4.0 (one comparison).
 - Ended alerts return while no scheduler leads.
