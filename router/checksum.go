@@ -16,7 +16,7 @@ import (
 // A worker may have to read the range from its disk, so each duration grows with the range.
 const (
 	minChecksumHedgeDelay, expectedChecksumBytesPerSecond = 250 * time.Millisecond, 200e6
-	minChecksumTimeout, minChecksumBytesPerSecond         = 2 * time.Second, 20e6
+	minChecksumTimeout, minChecksumBytesPerSecond         = 5 * time.Second, 20e6
 )
 
 // FetchChecksum returns the CRC-32 of length bytes of a chunk from offset on, as its holders state it. That

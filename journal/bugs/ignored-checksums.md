@@ -14,4 +14,4 @@ For a larger table, it asks a holder for the CRC, or chains those of the parts. 
 
 **Cost.** A validation reads a ZIP file, or a Parquet file whose first column has checksums, a second time. The first use of a large table on a gateway takes one more request. While its holders run v0.4.0, it takes a download of the table.
 
-**Tests.** `TestPageWithAWrongChecksumIsRefused`, `TestParquetThatContradictsItselfIsInvalid`, `TestDamagedOrConcatenatedZipIsInvalid`, `TestPublishedZipServesAllOfItsRowsOrNone`, `TestPublishedZipTableWithAWrongChecksumIsRefused`, `TestEveryPathRefusesAFileThatContradictsItself`, `TestLargePublishedZipTableWithAWrongChecksumIsRefused`, `TestLargeZipTableIsServedWhateverTheWorkersStateAsItsChecksum`, `TestRangeOfALargeZipTableNeedsNoDownloadOfTheTable`, `TestChecksumIsThatOfTheStoredBytes`, `TestLargeDamagedTableOfTheReleaseIsRefusedWithEitherWorker`.
+**Tests.** `TestPageWithAWrongChecksumIsRefused`, `TestParquetThatContradictsItselfIsInvalid`, `TestDamagedOrConcatenatedZipIsInvalid`, `TestPublishedZipServesAllOfItsRowsOrNone`, `TestPublishedZipTableWithAWrongChecksumIsRefused`, `TestEveryPathRefusesAFileThatContradictsItself`, `TestLargePublishedZipTableWithAWrongChecksumIsRefused`, `TestLargeZipTableIsServedWhateverTheWorkersStateAsItsChecksum`, `TestRangeOfALargeZipTableNeedsNoDownloadOfTheTable`, `TestChecksumIsThatOfTheStoredBytes`, `TestChecksumsOfPartsGiveThatOfTheRange`, `TestLargeDamagedTableOfTheReleaseIsRefusedWithEitherWorker`.
