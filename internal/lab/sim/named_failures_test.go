@@ -34,12 +34,7 @@ func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
 		"f2-laggards": func(t *testing.T, result *report.Report) {
 			assert.Positive(t, result.CorrectionSeconds.Count)
 			assert.LessOrEqual(t, result.CorrectionSeconds.P99, 90.0)
-			t.Run("retired bytes", func(t *testing.T) {
-				assert.LessOrEqual(t, result.RetiredBytesPeak, 8*terabyte)
-				if result.Parts.ChunkCount > 0 && !*isF2AtFullLength {
-					t.Skipf("not enforced without -full-f2: the corrections of %s retire less than the limit", shortF2Duration)
-				}
-			})
+			assert.LessOrEqual(t, result.RetiredBytesPeak, 8*terabyte)
 		},
 		"f3-stale-gateways": func(t *testing.T, result *report.Report) {
 			assert.Positive(t, result.CorrectionSeconds.Count)
@@ -62,6 +57,21 @@ func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
 			}
 			assert.Equal(t, spec.Corrections.Rate > 0, checkScenario(t, spec).Parts.ChunkCount > 0)
 		})
+		if name == "f2-laggards" {
+			// The shortened run outlasts only a shorter retention several times, so only this one would exceed its limits without deletions.
+			t.Run(name+" with a short retention", func(t *testing.T) {
+				const divisor = 8
+				spec := loadScenario(t, name)
+				spec.Duration, spec.Settle = shortF2Duration/2, spec.Settle/divisor
+				spec.Settings.GraceWindow /= divisor
+				spec.Settings.MaxQueryDuration /= divisor
+				spec.Config["grace_window"], spec.Config["max_query_duration"] = spec.Settings.GraceWindow.String(), spec.Settings.MaxQueryDuration.String()
+				result := checkScenario(t, spec)
+				assert.LessOrEqual(t, result.RetiredBytesPeak, 8*terabyte/divisor)
+				assert.Positive(t, result.Parts.BytesPeak)
+				assert.LessOrEqual(t, result.Parts.BytesPeak, 8*terabyte/divisor)
+			})
+		}
 		if spec := loadScenario(t, name); spec.Corrections.Rate > 0 {
 			spec.Parts = false
 			t.Run(name+" without parts", func(t *testing.T) { checkScenario(t, spec) })
