@@ -8,8 +8,8 @@
 
 **Fix.** The response's header and body are charged, and the whole range if the page's length is unknown. A page can be longer than its range, so once a source has sent one, each of its ranges reserves that size. What the first pages overspend is charged to the following cycles.
 
-Packets that arrive after their range has timed out remain a known issue. A network can delay them without limit, and a reservation for as long as 30 s would let one silent origin stop all repairs for that time (slow-origin-stops-repairs.md).
+Packets that arrive after their range has timed out have [their own note](late-packets-exceed-budget.md).
 
 **Cost.** Fewer retries at a low budget.
 
-**Tests.** `TestErrorResponsesStayWithinTheBudget`, `TestErrorPagesCountAgainstTheBudget`; `TestLatePacketsOfAnAbandonedRangeFitTheBudget` is expected to fail.
+**Tests.** `TestErrorResponsesStayWithinTheBudget`, `TestErrorPagesCountAgainstTheBudget`.

@@ -6,4 +6,4 @@
 - **Fix:** If a range fails after two cycles without a byte from any source, the worker closes its idle connections, and requests nothing until one cycle after the next connection. While another source delivers, the link counts as working, because a silent origin must not stop other downloads. Then only the silent source's ranges wait for that cycle, and a late reconnection charges its missing bytes again.
 - **Cost:** One cycle after each such stall.
 - **Test:** `TestRangeAfterAStallWaitsOneCycleOnItsConnection`, `TestRangeAfterAStallOfOneSourceWaitsOneCycle`, `TestLateConnectionChargesTheBytesOfAStallOnce`.
-- **Open:** `TestBudgetCoversAnAbandonedRangeAtAnyLaterTime` is expected to fail. Until the packets arrive, a path that holds them is indistinguishable from a dead source. Covering them would keep up to the whole budget for a dead source, and stop all repairs.
+- **Later:** A path that holds only some connections has [its own note](late-packets-exceed-budget.md).
