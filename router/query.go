@@ -96,6 +96,13 @@ func (q *Query) RetainSnapshot(number uint64) bool {
 	return q.snapshot.HasHistory(number) && q.router.selector.RecordHistoryRead(number, q.deadline)
 }
 
+// RetainChunk is RetainSnapshot for one chunk of the pinned snapshot, which can outlast the history at a recovery.
+func (q *Query) RetainChunk(chunk *Chunk) {
+	if chunk.ReplacedAt != 0 {
+		q.router.selector.RecordHistoryRead(chunk.ReplacedAt-1, q.deadline)
+	}
+}
+
 // IsStale reports whether, at Pin, the router could not tell that the snapshot
 // had been the newest within the grace window. Only PinAllowingStale returns such a query.
 func (q *Query) IsStale() bool { return q.stale }

@@ -67,9 +67,7 @@ func serveVersion(e *exchange) error {
 	if err != nil || length == 0 || e.request.Method == http.MethodHead {
 		return err
 	}
-	if chunk.ReplacedAt != 0 {
-		e.query.RetainSnapshot(chunk.ReplacedAt - 1) // A version can outlast the history at a recovery.
-	}
+	e.query.RetainChunk(chunk)
 	if err := e.admitRead(admission.ClassifySize(length), chunk.Version); err != nil {
 		return err
 	}

@@ -6,10 +6,6 @@
 
 **Cause.** An [earlier fix](recovery-ends-retention.md) accepted every number of the former epoch, also those above the last that the archive knew.
 
-**Fix.** That part is undone: each recovery ends the history, and both requests give 410.
-
-A bound at the archive's last number would be exact. But most commits are not archived, so it would still expire the newest snapshots, which readers mostly hold. It would also need a list of gaps in each snapshot, and would leave [the revived snapshot](recovery-revives-expired-snapshot.md).
-
-**Cost.** Cursors and `snapshot=N` expire at a recovery, as in v0.4.0. `TestRecoveryKeepsTheSnapshotsOfTheRetention` is expected to fail again.
+**Fix.** That part was undone. The history now continues [only up to the archive's last record](recovery-expires-snapshots.md), so both requests give 410.
 
 **Test.** `TestRecoveryAnswersNoSnapshotThatTheArchiveLacks`.

@@ -8,12 +8,13 @@
 
 **Fix.** From command version 5 on, the catalog gets the ages of the commits 16 times in the retention after a recovery. The next recovery loads them, and a replaced version that is old enough expires and loses its copies, although other copies are still retained. No age counts from within a recovery, because gateways lack its publications until it ends.
 
+[Snapshots and cursors](recovery-expires-snapshots.md) have a note of their own.
+
 **Cost.** Up to 16 records of about 15 kB after each recovery (calculated).
 
 **Limits.**
 
-- Snapshots and cursors still expire. [Continuing the history gave wrong answers](recovered-history-answers-lost-snapshots.md), and was undone.
 - The first of several recoveries still repeats one retention, and each further one a sixteenth.
 - Surplus copies of visible versions, and copies that a worker reports only after their version has expired, wait for a whole retention without a recovery. Inventories cannot say since when they are unlisted.
 
-**Tests.** `TestRepeatedRecoveriesPostponeNoExpiry`, `TestRepeatedRecoveriesDropAReplacedCopyAfterOneRetention`. `TestRecoveryKeepsTheSnapshotsOfTheRetention`, `TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication` and `TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy` are expected to fail.
+**Tests.** `TestRepeatedRecoveriesPostponeNoExpiry`, `TestRepeatedRecoveriesDropAReplacedCopyAfterOneRetention`. `TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy` is expected to fail.

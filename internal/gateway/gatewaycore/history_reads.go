@@ -31,7 +31,7 @@ func (s *Selector) RecordHistoryRead(number uint64, deadline time.Duration) bool
 		h.oldestByDeadline = map[time.Duration]uint64{}
 	}
 	h.oldestByDeadline[deadline] = min(cmp.Or(h.oldestByDeadline[deadline], number), number)
-	return s.Snapshot().HistoryStart() <= number
+	return s.Snapshot().HasHistory(number)
 }
 
 // findOldestReadable returns pb.GatewayReport.OldestReadable. The selector already has newest.
@@ -39,7 +39,7 @@ func (h *historyReads) findOldestReadable(newest *snapshot.Snapshot, now time.Du
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	maps.DeleteFunc(h.oldestByDeadline, func(deadline time.Duration, _ uint64) bool { return deadline < now })
-	oldest := min(max(newest.HistoryStart(), 1), newest.Number())
+	oldest := newest.FindOldestRetained()
 	for _, number := range h.oldestByDeadline {
 		oldest = min(oldest, number)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -88,7 +89,8 @@ func (s *Snapshot) checkSequence(delta *pb.SnapshotDelta) error {
 
 func (s *Snapshot) isUnchangedBy(delta *pb.SnapshotDelta) bool {
 	entryCount := len(delta.Datasets) + len(delta.Workers) + len(delta.RemovedWorkers) + len(delta.Chunks) + len(delta.ExpiredVersions)
-	if entryCount > 0 || delta.Full || delta.Settings != nil {
+	isSameRange := func(a, b *pb.NumberRange) bool { return a.GetFirst() == b.GetFirst() && a.GetLast() == b.GetLast() }
+	if entryCount > 0 || delta.Full || delta.Settings != nil || !slices.EqualFunc(delta.FormerHistory, s.formerHistory, isSameRange) {
 		return false
 	}
 	return delta.HistoryStart <= s.historyStart && delta.LastVersion <= s.lastVersion && delta.ProofsRequired == s.proofsRequired

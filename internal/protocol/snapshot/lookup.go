@@ -3,8 +3,10 @@ package snapshot
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Lookup returns the visible chunk of the dataset that contains key, or nil.
@@ -32,9 +34,23 @@ func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
 	}
 }
 
-// HasHistory reports whether number is in [HistoryStart, Number] and in the same epoch, because a recovery loses commits.
+// HasHistory reports whether number is in [HistoryStart, Number], or is a snapshot of an earlier epoch that the recoveries have kept.
 func (s *Snapshot) HasHistory(number uint64) bool {
-	return s.historyStart <= number && number <= s.number && nodeprotocol.GetEpoch(number) == nodeprotocol.GetEpoch(s.number)
+	if nodeprotocol.GetEpoch(number) == nodeprotocol.GetEpoch(s.number) {
+		return s.historyStart <= number && number <= s.number
+	}
+	return slices.ContainsFunc(s.formerHistory, func(numbers *pb.NumberRange) bool { return numbers.GetFirst() <= number && number <= numbers.GetLast() })
+}
+
+// FindOldestRetained returns the last snapshot of the first replaced version that is retained, or Number if there is none.
+func (s *Snapshot) FindOldestRetained() uint64 {
+	oldest := s.number
+	for dataset := range s.Datasets() {
+		if chunk, found := dataset.replacedByNumber.Min(); found {
+			oldest = min(oldest, chunk.ReplacedAt-1)
+		}
+	}
+	return oldest
 }
 
 // ChunksAsOf returns the chunks that Chunks returned in the earlier snapshot

@@ -41,6 +41,8 @@ type Catalog struct {
 	heldSince     uint64
 	// commitAges is described in retention.go.
 	commitAges *pb.CommitAges
+	// These are described in former_history.go.
+	historyStart, completeNumber uint64
 	// servedBatches is replaced rather than modified.
 	servedBatches []*pb.ServedBatch
 	// revoked is sorted, and replaced rather than modified.

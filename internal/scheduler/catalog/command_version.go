@@ -26,6 +26,16 @@ func CheckCommandVersion(version uint32) error {
 	return nil
 }
 
+func (c *Catalog) applyRaiseCommandVersion(version uint32) error {
+	hasHistoryStart := c.commandVersion >= 5
+	err := c.raiseCommandVersion(version)
+	if !hasHistoryStart {
+		// Any version that was replaced so far may have expired.
+		c.raiseHistoryStart(c.lastNumber)
+	}
+	return err
+}
+
 func (c *Catalog) raiseCommandVersion(version uint32) error {
 	if err := CheckCommandVersion(version); err != nil {
 		return err

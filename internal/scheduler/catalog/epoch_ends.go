@@ -10,9 +10,12 @@ import (
 // This file remembers where each recovery has ended an epoch, so that a node can reveal a rolled-back archive at any later time.
 // Its changes have no record: they take a catalog that is not yet in use, and whose checkpoint a seal stores.
 
-// RecordEpochEnd precedes the effect that begins the epoch of nextStart.
-func (c *Catalog) RecordEpochEnd(nextStart uint64, acceptsLoss bool) {
-	end := &pb.EpochEnd{EpochStart: c.epochStart, NextStart: nextStart, LastSequence: max(c.sequence, c.recoveredSequence), LastNumber: c.lastNumber}
+// RecordEpochEnd precedes the effect that begins the epoch of nextStart. archivedNumber is that of pb.EpochEnd.
+func (c *Catalog) RecordEpochEnd(nextStart, archivedNumber uint64, acceptsLoss bool) {
+	end := &pb.EpochEnd{
+		EpochStart: c.epochStart, NextStart: nextStart, LastSequence: max(c.sequence, c.recoveredSequence), LastNumber: c.lastNumber,
+		ArchivedNumber: archivedNumber, LastVersion: c.lastVersion,
+	}
 	if c.epochEnds = append(slices.Clip(c.epochEnds), end); acceptsLoss {
 		c.rolledBackNumber = 0
 	}

@@ -22,6 +22,7 @@ func NewFromCatalog(stored *catalog.Catalog) *State {
 	s := &State{}
 	s.loadCatalog(stored)
 	s.buildIndexes()
+	s.SetArchivedNumber(stored.CompleteNumber())
 	return s
 }
 

@@ -9,20 +9,53 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
+// hasHistory reports whether a gateway with the newest snapshot answers for the snapshot number.
+func (h *harness) hasHistory(number uint64) bool {
+	newest, err := snapshot.ApplyPages(h.machine.NewFullSnapshot().Pages(new(sync.Mutex), false))
+	require.NoError(h.t, err)
+	return newest.HasHistory(number)
+}
+
 func TestRecoveryKeepsTheSnapshotsOfTheRetention(t *testing.T) {
-	testenv.ExpectFailure(t, "the snapshot has expired")
 	h := decideCorrection(t)
 	number := h.machine.State().Number()
 	h.publishCorrection()
-	require.LessOrEqual(t, h.machine.Outline().HistoryStart(), number)
+	require.True(t, h.hasHistory(number))
 	h.recoverFromArchive()
 	h.finishRecovery(1, 2)
-	require.LessOrEqual(t, h.machine.Outline().HistoryStart(), number, "the snapshot has expired")
+	require.True(t, h.hasHistory(number), "the snapshot has expired")
+}
+
+func TestRecoveryKeepsTheNewestSnapshotAfterAHeartbeat(t *testing.T) {
+	h := decideCorrection(t)
+	h.publishCorrection()
+	h.runFor(h.machine.State().Settings().HeartbeatInterval)
+	number := h.machine.State().Number()
+	for range 2 {
+		h.recoverFromArchive()
+		h.finishRecovery(1, 2)
+		require.True(t, h.hasHistory(number), "the snapshot has expired")
+	}
+	h.runFor(h.machine.State().Retention() + time.Minute)
+	require.False(t, h.hasHistory(h.machine.State().Version(2).VisibleFrom()-1), "a snapshot outlasts its version")
+}
+
+// The bug is open; see journal/bugs/recovery-expires-snapshots.md.
+func TestRecoveryKeepsASnapshotThatNoArchivedRecordFollows(t *testing.T) {
+	testenv.ExpectFailure(t, "the snapshot has expired")
+	h := decideCorrection(t)
+	archived := h.encodeBackup()
+	h.commitNumber()
+	number := h.machine.State().Number()
+	h.restoreBackup(archived)
+	h.finishRecovery(1, 2)
+	require.True(t, h.hasHistory(number), "the snapshot has expired")
 }
 
 func TestRepeatedRecoveriesPostponeNoExpiry(t *testing.T) {
@@ -56,10 +89,14 @@ func TestRecoveryEndsTheHistoryAtAnUncertainPublication(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := decideCorrection(t)
+			first := h.machine.State().Number() + 1
 			recoverState(h)
 			h.finishRecovery(1, 2)
 			require.False(t, h.machine.State().IsRestoring())
 			require.Greater(t, h.machine.Outline().HistoryStart(), h.machine.State().Catalog().EpochStart())
+			for number := first; number < first+10; number++ {
+				require.False(t, h.hasHistory(number), "snapshot %d", number)
+			}
 		})
 	}
 }
@@ -92,6 +129,7 @@ func TestRecoveryAnswersNoSnapshotThatTheArchiveLacks(t *testing.T) {
 	h.finishRecovery(1, 2)
 	require.False(t, h.machine.State().IsRestoring())
 	require.Greater(t, h.machine.Outline().HistoryStart(), lostNumber)
+	require.False(t, h.hasHistory(lostNumber))
 }
 
 func TestRecoveryRevivesNoExpiredSnapshot(t *testing.T) {
@@ -105,4 +143,6 @@ func TestRecoveryRevivesNoExpiredSnapshot(t *testing.T) {
 	h.finishRecovery(2)
 	require.False(t, h.machine.State().IsRestoring())
 	require.GreaterOrEqual(t, h.machine.Outline().HistoryStart(), historyStart)
+	require.False(t, h.hasHistory(historyStart-1))
+	require.True(t, h.hasHistory(historyStart))
 }

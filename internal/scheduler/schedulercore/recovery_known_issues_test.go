@@ -97,12 +97,11 @@ func TestRecoveryKeepsTheBaseOfAnUnarchivedPublication(t *testing.T) {
 }
 
 func TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication(t *testing.T) {
-	testenv.ExpectFailure(t, "the snapshot has expired")
 	h := decideCorrection(t)
 	number := h.machine.State().Version(1).VisibleFrom()
 	h.recoverFromArchive()
 	h.finishRecovery(1, 2)
-	require.LessOrEqual(t, h.machine.Outline().HistoryStart(), number, "the snapshot has expired")
+	require.True(t, h.hasHistory(number), "the snapshot has expired")
 }
 
 func TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy(t *testing.T) {

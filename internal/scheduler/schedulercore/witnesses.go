@@ -32,6 +32,10 @@ type witnessTable struct {
 // recordIssuedNumbers follows commits without a record by an empty one, which a rewound leader then finds in the archive.
 func (l *leader) recordIssuedNumbers() {
 	isRecorded := l.state.Number() <= max(l.witnesses.recordedNumber, l.state.Catalog().LastNumber())
+	if l.state.CommandVersion() >= 5 {
+		// A recovery keeps a snapshot readable only if a record follows all of its own.
+		isRecorded = l.state.Number() <= l.state.Catalog().CompleteNumber()
+	}
 	if isRecorded || l.state.IsRestoring() || l.state.Catalog().ArchiveURL() == "" || slices.ContainsFunc(l.listUnarchivedRecords(), isAwaitedRecord) {
 		return
 	}
