@@ -15,6 +15,8 @@
 
 **Cost.** Replaced copies are deleted up to a heartbeat interval later, and up to `max_query_duration` later while such queries run.
 
-**Limit.** The leader cannot wait for a gateway that is silent or lagging, or is of v0.4.0. Its query can still be aborted, if N is older than the grace window.
+**Silent and lagging gateways.** The leader ignored those, although they accept queries until their leases end. It now keeps the last report of a silent one for a retention, also across leaders, and counts a lagging one until its snapshot has been replaced for a retention. So after a gateway stops, the copies that it knew as replaced are deleted up to one retention later.
 
-**Tests.** `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot`. `TestCopiesOutlastAnExactSnapshotQueryOfASilentOrLaggingGateway` shows the limit, and is expected to fail.
+**Limit.** A gateway of v0.4.0 reports nothing, and a recovery forgets the silent ones.
+
+**Tests.** `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot`, `TestCopiesOutlastAnExactSnapshotQueryOfASilentOrLaggingGateway`, `TestSilentOrLaggingGatewayPostponesADeletionByOneRetention`.

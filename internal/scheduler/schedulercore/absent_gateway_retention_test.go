@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -16,11 +15,9 @@ func (h *harness) reportHistoryRead(applied, oldestReadable uint64) {
 	h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
 }
 
-// The bug is open; see journal/bugs/exact-snapshot-outlasts-its-copies.md.
 func TestCopiesOutlastAnExactSnapshotQueryOfASilentOrLaggingGateway(t *testing.T) {
 	for name, isSilent := range map[string]bool{"silent": true, "lagging": false} {
 		t.Run(name, func(t *testing.T) {
-			testenv.ExpectFailure(t, "the copy is dropped before the query's deadline")
 			h := newServingHarness(t)
 			number := h.machine.State().Number()
 			isDropped := h.deleteChunk()
@@ -41,6 +38,32 @@ func TestCopiesOutlastAnExactSnapshotQueryOfASilentOrLaggingGateway(t *testing.T
 				h.runFor(time.Second)
 				require.False(t, isDropped(), "the copy is dropped before the query's deadline")
 			}
+		})
+	}
+}
+
+func TestSilentOrLaggingGatewayPostponesADeletionByOneRetention(t *testing.T) {
+	for name, isSilent := range map[string]bool{"silent": true, "lagging": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newServingHarness(t)
+			number, retention := h.machine.State().Number(), h.machine.State().Retention()
+			isDropped := h.deleteChunk()
+			h.runFor(retention / 2)
+			applied := h.machine.State().Number()
+			h.reportHistoryRead(applied, number)
+			h.commitNumber()
+			for second := range int((retention + 30*time.Second) / time.Second) {
+				if !isSilent {
+					h.reportHistoryRead(applied, number)
+				}
+				if second%100 == 99 {
+					h.core.BecomeLeader(1, h.now)
+				}
+				if h.runFor(time.Second); second < int(retention/time.Second)*9/10 {
+					require.False(t, isDropped(), "second %d", second)
+				}
+			}
+			require.True(t, isDropped())
 		})
 	}
 }

@@ -23,8 +23,9 @@ const (
 // they share a token. Barriers replicate the name of each, so that a new leader knows how many
 // a change must reach before it counts as served.
 type gatewayTable struct {
-	byName    btree.Map[string, []*gatewayTracker]
-	isChanged bool
+	byName      btree.Map[string, []*gatewayTracker]
+	isChanged   bool
+	silentReads []silentRead
 }
 
 // gatewayTracker describes one process.
@@ -50,10 +51,11 @@ type gatewayTracker struct {
 }
 
 func (t *gatewayTable) initialize(core *Core, now time.Duration) {
+	t.addSilentRead(silentRead{core.timers.GetSilentOldestReadable(), now + time.Duration(core.timers.GetSilentReadMilliseconds())*time.Millisecond})
 	for _, name := range core.state.Gateways() {
 		processes, _ := t.byName.Get(name)
 		heardAt := resumeTimer(core.timers.GetGatewaySilenceMilliseconds()[formatTimerKey(name, len(processes))], now)
-		t.byName.Set(name, append(processes, &gatewayTracker{name: name, firstHeardAt: now, heardAt: heardAt}))
+		t.byName.Set(name, append(processes, &gatewayTracker{name: name, firstHeardAt: now, heardAt: heardAt, oldestReadable: core.timers.GetOldestReadable()}))
 	}
 }
 
@@ -161,7 +163,12 @@ func (l *leader) expireSilentGateways(now time.Duration) {
 	limit := l.getSilenceLimit(l.settings.SilenceTimeout(), now)
 	names, processesByName := l.gateways.byName.KeyValues()
 	for index, processes := range processesByName {
-		remaining := slices.DeleteFunc(processes, func(tracker *gatewayTracker) bool { return tracker.heardAt < limit })
+		remaining := slices.DeleteFunc(processes, func(tracker *gatewayTracker) bool {
+			if tracker.heardAt < limit {
+				l.recordSilentRead(tracker, now)
+			}
+			return tracker.heardAt < limit
+		})
 		l.gateways.isChanged = l.gateways.isChanged || len(remaining) < len(processes)
 		if len(remaining) == 0 {
 			l.gateways.byName.Delete(names[index])
@@ -193,19 +200,4 @@ func (l *leader) getServedNumber(now time.Duration) uint64 {
 		}
 	}
 	return served
-}
-
-// findOldestReadable returns planner.Step.OldestReadable. A lagging gateway postpones no deletion.
-func (l *leader) findOldestReadable(now time.Duration) (oldest uint64) {
-	for _, processes := range l.gateways.byName.Scan {
-		for _, tracker := range processes {
-			switch {
-			case !tracker.hasReported:
-				return 1
-			case tracker.oldestReadable != 0 && !l.isGatewayLagging(tracker, now):
-				oldest = min(cmp.Or(oldest, tracker.oldestReadable), tracker.oldestReadable)
-			}
-		}
-	}
-	return oldest
 }

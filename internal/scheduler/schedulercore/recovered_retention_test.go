@@ -13,6 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // hasHistory reports whether a gateway with the newest snapshot answers for the snapshot number.
@@ -145,4 +146,55 @@ func TestRecoveryRevivesNoExpiredSnapshot(t *testing.T) {
 	require.GreaterOrEqual(t, h.machine.Outline().HistoryStart(), historyStart)
 	require.False(t, h.hasHistory(historyStart-1))
 	require.True(t, h.hasHistory(historyStart))
+}
+
+func TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication(t *testing.T) {
+	h := decideCorrection(t)
+	number := h.machine.State().Version(1).VisibleFrom()
+	h.recoverFromArchive()
+	h.finishRecovery(1, 2)
+	require.True(t, h.hasHistory(number), "the snapshot has expired")
+}
+
+func TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy(t *testing.T) {
+	h := decideCorrection(t)
+	h.publishCorrection()
+	h.runFor(h.machine.State().Retention() + time.Minute)
+	isDropped := false
+	for range 6 {
+		h.recoverFromArchive()
+		h.finishRecovery(2)
+		h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1, Size: 1}}
+		h.runFor(3 * time.Second)
+		h.workers[0].unknown = nil
+		h.runFor(h.machine.State().Retention() / 2)
+		isDropped = isDropped || !h.getVersion().HasReplica(func(replica placement.Replica) bool { return replica.State() == placement.Retired })
+	}
+	require.True(t, isDropped, "the copy of the expired version is still retained after three retentions")
+}
+
+func TestRecoveryRetainsALateCopyThatIsReadOrOfALostHistory(t *testing.T) {
+	for name, isRead := range map[string]bool{"read": true, "lost": false} {
+		t.Run(name, func(t *testing.T) {
+			h := decideCorrection(t)
+			number, versionID := h.machine.State().Number(), uint64(3)
+			h.publishCorrection()
+			h.runFor(h.machine.State().Retention() + time.Minute)
+			h.recoverFromArchive()
+			h.finishRecovery(2)
+			if isRead {
+				versionID = 1
+			}
+			h.workers[0].unknown = []*pb.UnknownCopy{{Version: versionID, Size: 1}}
+			for second := range 120 {
+				if isRead {
+					h.reportHistoryRead(h.machine.State().Number(), number)
+				}
+				if h.runFor(time.Second); second == 3 {
+					h.workers[0].unknown = nil
+				}
+			}
+			require.True(t, h.machine.State().Version(versionID).HasReplica(func(replica placement.Replica) bool { return replica.State() == placement.Retired }))
+		})
+	}
 }

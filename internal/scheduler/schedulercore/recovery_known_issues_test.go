@@ -96,28 +96,18 @@ func TestRecoveryKeepsTheBaseOfAnUnarchivedPublication(t *testing.T) {
 	require.NoError(t, resolveRequest(), "a valid base is refused")
 }
 
-func TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication(t *testing.T) {
-	h := decideCorrection(t)
-	number := h.machine.State().Version(1).VisibleFrom()
-	h.recoverFromArchive()
-	h.finishRecovery(1, 2)
-	require.True(t, h.hasHistory(number), "the snapshot has expired")
-}
-
-func TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy(t *testing.T) {
+func TestRepeatedRecoveriesPostponeNoDeletionOfASurplusCopy(t *testing.T) {
 	testenv.ExpectFailure(t, "still retained")
-	h := decideCorrection(t)
-	h.publishCorrection()
-	h.runFor(h.machine.State().Retention() + time.Minute)
+	h := newHarness(t, 2)
+	h.submitChunk(1, nil)
+	h.completeChunk()
 	isDropped := false
 	for range 6 {
 		h.recoverFromArchive()
-		h.finishRecovery(2)
-		h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1, Size: 1}}
-		h.runFor(3 * time.Second)
-		h.workers[0].unknown = nil
+		h.finishRecovery(1)
 		h.runFor(h.machine.State().Retention() / 2)
+		require.Equal(t, 1, h.getVersion().CountEligible(placement.Listed))
 		isDropped = isDropped || !h.getVersion().HasReplica(func(replica placement.Replica) bool { return replica.State() == placement.Retired })
 	}
-	require.True(t, isDropped, "the copy of the expired version is still retained after three retentions")
+	require.True(t, isDropped, "the surplus copy is still retained after three retentions")
 }

@@ -155,6 +155,7 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 			}
 		}
 	}
+	l.saveGatewayReads(timers, now)
 	l.planner.SaveTimers(timers, now)
 	barrier.Timers = timers
 }

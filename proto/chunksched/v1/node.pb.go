@@ -4082,8 +4082,13 @@ type LeaderTimers struct {
 	Penalties           []*WorkerPenalty `protobuf:"bytes,20,rep,name=penalties,proto3" json:"penalties,omitempty"`
 	// The time since a gateway that cannot read parts may have been in contact, or zero.
 	OldGatewayMilliseconds int64 `protobuf:"varint,190,opt,name=old_gateway_milliseconds,json=oldGatewayMilliseconds,proto3" json:"old_gateway_milliseconds,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The lowest oldest_readable of the gateways that have lost contact, and the time for which their queries can still run.
+	SilentOldestReadable   uint64 `protobuf:"varint,520,opt,name=silent_oldest_readable,json=silentOldestReadable,proto3" json:"silent_oldest_readable,omitempty"`
+	SilentReadMilliseconds int64  `protobuf:"varint,521,opt,name=silent_read_milliseconds,json=silentReadMilliseconds,proto3" json:"silent_read_milliseconds,omitempty"`
+	// The lowest oldest_readable of the gateways in contact.
+	OldestReadable uint64 `protobuf:"varint,522,opt,name=oldest_readable,json=oldestReadable,proto3" json:"oldest_readable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaderTimers) Reset() {
@@ -4161,6 +4166,27 @@ func (x *LeaderTimers) GetPenalties() []*WorkerPenalty {
 func (x *LeaderTimers) GetOldGatewayMilliseconds() int64 {
 	if x != nil {
 		return x.OldGatewayMilliseconds
+	}
+	return 0
+}
+
+func (x *LeaderTimers) GetSilentOldestReadable() uint64 {
+	if x != nil {
+		return x.SilentOldestReadable
+	}
+	return 0
+}
+
+func (x *LeaderTimers) GetSilentReadMilliseconds() int64 {
+	if x != nil {
+		return x.SilentReadMilliseconds
+	}
+	return 0
+}
+
+func (x *LeaderTimers) GetOldestReadable() uint64 {
+	if x != nil {
+		return x.OldestReadable
 	}
 	return 0
 }
@@ -5147,7 +5173,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rfooters_valid\x18\x16 \x01(\bR\ffootersValid\x12*\n" +
 	"\x11json_tables_valid\x18\x17 \x01(\bR\x0fjsonTablesValid\x12!\n" +
 	"\fsha256_valid\x18\x18 \x01(\bR\vsha256ValidJ\x04\b\n" +
-	"\x10\v\"\xb1\x05\n" +
+	"\x10\v\"\xcd\x06\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -5157,7 +5183,10 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"overloaded\x121\n" +
 	"\x14restore_milliseconds\x18\x06 \x01(\x03R\x13restoreMilliseconds\x12:\n" +
 	"\tpenalties\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerPenaltyR\tpenalties\x129\n" +
-	"\x18old_gateway_milliseconds\x18\xbe\x01 \x01(\x03R\x16oldGatewayMilliseconds\x1aL\n" +
+	"\x18old_gateway_milliseconds\x18\xbe\x01 \x01(\x03R\x16oldGatewayMilliseconds\x125\n" +
+	"\x16silent_oldest_readable\x18\x88\x04 \x01(\x04R\x14silentOldestReadable\x129\n" +
+	"\x18silent_read_milliseconds\x18\x89\x04 \x01(\x03R\x16silentReadMilliseconds\x12(\n" +
+	"\x0foldest_readable\x18\x8a\x04 \x01(\x04R\x0eoldestReadable\x1aL\n" +
 	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
