@@ -48,7 +48,9 @@ func TestChecksCanFail(t *testing.T) {
 		return message
 	}}
 	dropEarly := hideLag
-	dropEarly.NewPlanner = editSteps(func(current *placement.State, step *planner.Step) { step.ExpiredNumber = current.Number() })
+	dropEarly.NewPlanner = editSteps(func(current *placement.State, step *planner.Step) {
+		step.ExpiredNumber, step.OldestReadable = current.Number(), 0
+	})
 	doubleBudget := Options{ConfigureWorker: func(_ string, config *workercore.Config) { config.Spec.DownloadBudget *= 2 }}
 	forgetReceipts := editCommands(func(command *pb.Command) {
 		for _, effect := range command.GetEffects().GetEffects() {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 )
 
@@ -108,11 +109,13 @@ events: [{at: 0s, action: crash_gateways, count: 300, duration: 1ms}]`)
 // ascending order. It uses the first seed that elects a leader at the origin's site.
 func measureChanges(t *testing.T, spec *scenario.Scenario) map[scenario.Action][]float64 {
 	spec.Parts = false
+	// In the measured run, gateways got a publication before the archive did.
+	getMeasuredVersion := func() uint32 { return catalog.BaseCommandVersion }
 	errOtherLeader := errors.New("the leader is not at the origin's site")
 	for ; ; spec.Seed++ {
 		submittedAt, isUnserved := map[*trackedChange]time.Duration{}, map[*trackedChange]bool{}
 		seconds := map[scenario.Action][]float64{}
-		_, err := Run(t.Context(), spec, Options{MaxQueries: 1000, AfterStep: func(cluster Inspector) error {
+		_, err := Run(t.Context(), spec, Options{MaxQueries: 1000, GetCommonCommandVersion: getMeasuredVersion, AfterStep: func(cluster Inspector) error {
 			s := cluster.s
 			if s.log.getLeaderIndex() > 0 {
 				return errOtherLeader

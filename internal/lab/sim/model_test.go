@@ -14,9 +14,9 @@ import (
 
 // Each test here compares the model with a figure that can be computed by hand.
 
-// publicationSeconds is the time from a decision to its publication in parseThreeSites: one write
-// to the archive, with its two round trips from the leader, and one commit.
-const publicationSeconds = 0.1 + 2*0.2 + 0.2
+// publicationSeconds is the time from a decision to the gateways in parseThreeSites. The decision and the publication
+// each take one write to the archive, with its two round trips from the leader, and one commit.
+const publicationSeconds = 2 * (0.1 + 2*0.2 + 0.2)
 
 // parseThreeSites returns an idle fleet with default settings, in which a chunk takes 10 s.
 func parseThreeSites(t *testing.T, events string) *scenario.Scenario {
@@ -55,7 +55,7 @@ func TestRevertWithinOneSiteTakesOnlyTheReadOfItsCopy(t *testing.T) {
 	result := runScenario(t, spec, Options{Scale: ScaleLarge})
 	assertPromisesKept(t, result)
 	assert.Greater(t, result.RevertSeconds.Max, 2.0, "reading the retained copy takes 2 s")
-	assert.Less(t, result.RevertSeconds.Max, 2.2, "the messages take 10 ms, the archive 100 ms, and no step waits for a cycle")
+	assert.Less(t, result.RevertSeconds.Max, 2.3, "the messages take 10 ms, the archive twice 100 ms, and no step waits for a cycle")
 }
 
 func TestOriginFirstByteDelaysAnEdit(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 )
 
 func (s *apiService) GetSnapshot(ctx context.Context, request *pb.GetSnapshotRequest) (*pb.GetSnapshotResponse, error) {
-	return driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (*pb.GetSnapshotResponse, error) {
+	return driver.ReadSnapshot(ctx, s.driver, func(view driver.View) (*pb.GetSnapshotResponse, error) {
 		current := view.State
 		// The return of a longer archive would issue the number again.
 		err := cmp.Or(current.Catalog().CheckClusterID(request.GetClusterId()), view.Core.CheckArchiveIsCurrent())
@@ -154,7 +154,7 @@ func (s *apiService) watchChange(ctx context.Context, request *pb.GetChangeReque
 		}
 		change, err = driver.ReadAsLeader(s.driver, read)
 	}
-	return change, err
+	return change, cmp.Or(err, s.driver.WaitForSnapshot(ctx, change.GetSnapshot()))
 }
 
 func isUnserved(change *pb.Change) bool {

@@ -78,7 +78,7 @@ func (s *apiService) ExplainChunk(ctx context.Context, request *pb.ExplainChunkR
 	if err := authorizeDataset(ctx, request.GetDataset()); err != nil {
 		return nil, err
 	}
-	return driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (*pb.ExplainChunkResponse, error) {
+	return driver.ReadSnapshot(ctx, s.driver, func(view driver.View) (*pb.ExplainChunkResponse, error) {
 		if err := view.Core.CheckArchiveIsCurrent(); err != nil {
 			return nil, err
 		}

@@ -1,12 +1,14 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -87,9 +89,37 @@ func ReadLinearizable[Response any](ctx context.Context, d *Driver, read func(Vi
 	return ReadAsLeader(d, read)
 }
 
-// ReadProven is ReadLinearizable for what gateways serve, which neither a rewound leader nor a rolled-back archive must answer.
+// ReadSnapshot is ReadLinearizable for an answer whose snapshot number can become a base. It includes WaitForSnapshot.
+func ReadSnapshot[Response any](ctx context.Context, d *Driver, read func(View) (Response, error)) (Response, error) {
+	var number uint64
+	response, err := ReadLinearizable(ctx, d, func(view View) (Response, error) {
+		number = view.State.Number()
+		return read(view)
+	})
+	return response, cmp.Or(d.WaitForSnapshot(ctx, number), err)
+}
+
+// WaitForSnapshot returns once this scheduler no longer holds the snapshot number back from its gateways.
+func (d *Driver) WaitForSnapshot(ctx context.Context, number uint64) error {
+	for {
+		view := d.Lock()
+		isHeld, progress := view.Core.IsSnapshotHeld(number), view.WatchProgress()
+		if view.Unlock(); !isHeld {
+			return nil
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-d.process.Context.Done():
+			return apierror.ErrShuttingDown
+		}
+	}
+}
+
+// ReadProven is ReadSnapshot for what gateways serve, which neither a rewound leader nor a rolled-back archive must answer.
 func ReadProven[Response any](ctx context.Context, d *Driver, read func(View) (Response, error)) (Response, error) {
-	response, err := ReadLinearizable(ctx, d, func(view View) (response Response, err error) {
+	response, err := ReadSnapshot(ctx, d, func(view View) (response Response, err error) {
 		if err := view.Core.CheckArchiveIsCurrent(); err != nil {
 			return response, err
 		}

@@ -213,6 +213,10 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 	progress.confirmedAt, progress.isConfirmed, l.fence.isArchivedRosterLost = progress.requestedAt, true, false
 	l.recordProof(progress.requestedAt, now)
 	l.requestPublication(formerSequence, now)
+	if c.releasePublications(progress.sequence, now) {
+		// The followers hold the same publications.
+		l.extraBarrierAt = now
+	}
 }
 
 // GetArchiveFailure returns the error of a leader's last request to the archive, or nil.

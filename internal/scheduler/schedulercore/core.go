@@ -103,7 +103,7 @@ type Core struct {
 	config  Config
 	machine *Machine
 	state   *placement.State
-	output  Output
+	output  *holdingOutput
 
 	// commitTimes holds when this process applied each number, and barrierTimes
 	// when a heartbeat first announced it.
@@ -144,7 +144,7 @@ func New(config Config, machine *Machine, output Output, now time.Duration) *Cor
 	if config.InitialSettings == (settings.Settings{}) {
 		config.InitialSettings = settings.Default()
 	}
-	c := &Core{config: config, output: output, forwarder: forwarder{sequence: 1, flushAt: now}}
+	c := &Core{config: config, output: &holdingOutput{Output: output}, forwarder: forwarder{sequence: 1, flushAt: now}}
 	c.runningChecks.byVersion = map[uint64]checkKind{}
 	c.ReplaceMachine(machine, now)
 	return c
@@ -159,6 +159,9 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 	c.committee = committeeState{digests: map[uint64]uint64{}, leasesExpireAt: c.committee.leasesExpireAt}
 	c.updateCommittee(now)
 	c.closeStreams(func(string) error { return catalog.Errorf(catalog.Unavailable, "the scheduler's state was replaced") })
+	c.output = &holdingOutput{Output: c.output.Output}
+	c.holdPublications(c.state.UnarchivedRecords(), now)
+	c.recordRelease(now)
 	if c.leader != nil {
 		c.BecomeLeader(c.leader.term, now)
 	}
@@ -166,10 +169,13 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 
 // Committed handles a command that the machine has just applied.
 func (c *Core) Committed(commit *Commit, now time.Duration) {
+	c.holdPublications(commit.Records, now)
+	c.releasePublications(max(c.GetArchivedSequence(), commit.Command.GetBarrier().GetStoredSequence()), now)
 	c.updateSharedSnapshots(commit, now)
 	if commit.Delta != nil {
 		c.commitTimes.Record(c.state.Number(), now)
 		c.commitTimes.Trim(now - c.state.Retention())
+		c.recordRelease(now)
 		if commit.SettingsChanged {
 			c.closeStreams(c.checkRevocation)
 		}
@@ -211,6 +217,7 @@ func (c *Core) StepDown(time.Duration) { c.leader = nil }
 
 // Tick runs the timers that are due.
 func (c *Core) Tick(now time.Duration) {
+	c.releasePublications(c.GetArchivedSequence(), now)
 	if now >= c.forwarder.flushAt || (c.leader != nil && now >= c.leader.getDeadline()) {
 		c.flushReports(now)
 	}
@@ -222,9 +229,9 @@ func (c *Core) Tick(now time.Duration) {
 // NextDeadline is the time of the next Tick. It can be in the past.
 func (c *Core) NextDeadline() time.Duration {
 	if c.leader == nil {
-		return c.forwarder.flushAt
+		return min(c.forwarder.flushAt, c.output.getDeadline())
 	}
-	return min(c.forwarder.flushAt, c.leader.getDeadline())
+	return min(c.forwarder.flushAt, c.output.getDeadline(), c.leader.getDeadline())
 }
 
 // StreamClosed forgets a stream. An unknown ID is ignored.

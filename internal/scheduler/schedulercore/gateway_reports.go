@@ -182,7 +182,7 @@ func (l *leader) expireSilentGateways(now time.Duration) {
 func (l *leader) isGatewayLagging(tracker *gatewayTracker, now time.Duration) bool {
 	limit := now - l.settings.SilenceTimeout()
 	mayBeReconnecting := l.formerInterval.isUsedBy(tracker.applied, now) || l.isInGrace(now) && tracker.heardAt <= limit
-	return tracker.firstHeardAt <= limit && !mayBeReconnecting && tracker.applied < l.core.commitTimes.GetNumberAt(limit)
+	return tracker.firstHeardAt <= limit && !mayBeReconnecting && tracker.applied < l.core.output.releaseTimes.GetNumberAt(limit)
 }
 
 // getServedNumber returns the lowest number among the gateways that are not lagging.

@@ -49,7 +49,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	welcome.AwaitsRestore = c.isUnpublishedAndAwaitingRestore(now)
 	welcome.AbsentWorkers = c.listAbsentWorkers()
 	welcome.LostNumbers = c.state.Catalog().ListLostNumbers()
-	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
+	c.output.Output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil
 	}
@@ -75,7 +75,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	}
 	report.Name, report.LacksParts = stream.name, stream.lacksParts
 	stream.addReport(c.forwarder.sequence, report.GetSequence())
-	lastChange := c.machine.routing.LastChange()
+	lastChange := c.getReleasedChange()
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
 	confirmsEpoch := nodeprotocol.GetEpoch(stream.reportedNumber) < nodeprotocol.GetEpoch(report.GetApplied())
 	stream.reportedNumber, stream.hasLease = report.GetApplied(), !report.GetBarrierRequested()

@@ -79,21 +79,9 @@ func TestRecoveryPublishesNoCorrectionWithoutAHolder(t *testing.T) {
 	require.NotEqual(t, catalog.Visible, h.machine.State().Version(2).Phase(), "the correction is visible without a copy")
 }
 
-func TestRecoveryKeepsTheBaseOfAnUnarchivedPublication(t *testing.T) {
+func TestRecoveryKeepsTheBaseOfAPublicationAtTheStartOfAnArchiveOutage(t *testing.T) {
 	testenv.ExpectFailure(t, "a valid base is refused")
-	h := decideCorrection(t)
-	archived := h.encodeBackup()
-	h.publishCorrection()
-	request := buildCorrection(h.machine.State().Number())
-	request.Add[0].Sha256, request.Add[0].Url = strings.Repeat("c", 64), "http://origin.test/3"
-	resolveRequest := func() error {
-		_, err := h.machine.State().Catalog().ResolveChange(request, "publisher", h.machine.State().Number())
-		return err
-	}
-	require.NoError(t, resolveRequest())
-	h.restoreBackup(archived)
-	h.finishRecovery(1, 2)
-	require.NoError(t, resolveRequest(), "a valid base is refused")
+	checkBaseAfterRecovery(t, time.Hour)
 }
 
 func TestRepeatedRecoveriesPostponeNoDeletionOfASurplusCopy(t *testing.T) {

@@ -448,9 +448,11 @@ type Barrier struct {
 	// The full snapshots that gateways are receiving, set in a periodic barrier. Every scheduler keeps them.
 	TransferNumbers []uint64 `protobuf:"varint,50,rep,packed,name=transfer_numbers,json=transferNumbers,proto3" json:"transfer_numbers,omitempty"`
 	// Set in a periodic barrier. Only the cores read it.
-	Relays        *RelayList `protobuf:"bytes,210,opt,name=relays,proto3" json:"relays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relays *RelayList `protobuf:"bytes,210,opt,name=relays,proto3" json:"relays,omitempty"`
+	// The last record that the archive has confirmed. Unlike Command.archived_sequence, it does not wait for the committee. Only the cores read it.
+	StoredSequence uint64 `protobuf:"varint,540,opt,name=stored_sequence,json=storedSequence,proto3" json:"stored_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Barrier) Reset() {
@@ -572,6 +574,13 @@ func (x *Barrier) GetRelays() *RelayList {
 		return x.Relays
 	}
 	return nil
+}
+
+func (x *Barrier) GetStoredSequence() uint64 {
+	if x != nil {
+		return x.StoredSequence
+	}
+	return 0
 }
 
 // CloseUsage moves the open usage of workers to the catalog, before the end of its hour.
@@ -1246,7 +1255,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x12+\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12+\n" +
 	"\x11archived_sequence\x18\x18 \x01(\x04R\x10archivedSequenceB\t\n" +
-	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\xc7\x04\n" +
+	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\xf1\x04\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -1260,7 +1269,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0erequests_votes\x18* \x01(\bR\rrequestsVotes\x12=\n" +
 	"\x1aextended_lease_nanoseconds\x18\x92\x04 \x01(\x03R\x18extendedLeaseNanoseconds\x12)\n" +
 	"\x10transfer_numbers\x182 \x03(\x04R\x0ftransferNumbers\x121\n" +
-	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b(\x10)J\x04\b\x14\x10\x18\"&\n" +
+	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relays\x12(\n" +
+	"\x0fstored_sequence\x18\x9c\x04 \x01(\x04R\x0estoredSequenceJ\x04\b(\x10)J\x04\b\x14\x10\x18\"&\n" +
 	"\n" +
 	"CloseUsage\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\rR\aworkers\"H\n" +

@@ -1,0 +1,121 @@
+package schedulercore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file delays the gateways' updates from a publication on, until the archive has its record. A recovery would otherwise
+// publish the change again with a later number, and refuse the base of whoever had read it. That refusal is
+// safe, so an archive that fails or is slow delays them for less than two heartbeat intervals.
+
+// getHoldTimeout leaves the time to renew a lease. Together with the gap since the last heartbeat, it is below a gateway's silence timeout.
+func getHoldTimeout(current settings.Settings) time.Duration {
+	return min(current.HeartbeatInterval*7/4, current.GraceWindow/6)
+}
+
+// heldPublication is a commit with unarchived publications.
+type heldPublication struct {
+	number, sequence uint64
+	deadline         time.Duration
+	// updates are those from this commit up to the next heldPublication.
+	updates []heldUpdate
+}
+
+type heldUpdate struct {
+	stream StreamID
+	send   func()
+}
+
+// holdingOutput queues the updates of gateways while a publication is held.
+type holdingOutput struct {
+	Output
+	held []heldPublication
+	// releasedNumber is that of the last heldPublication that has left held.
+	releasedNumber uint64
+	// releaseTimes holds when gateways were sent each number.
+	releaseTimes timeline.Timeline
+}
+
+func (o *holdingOutput) sendInOrder(stream StreamID, send func()) {
+	if len(o.held) == 0 {
+		send()
+		return
+	}
+	last := &o.held[len(o.held)-1]
+	last.updates = append(last.updates, heldUpdate{stream, send})
+}
+
+func (o *holdingOutput) SendToGateway(stream StreamID, update *pb.GatewayUpdate) {
+	o.sendInOrder(stream, func() { o.Output.SendToGateway(stream, update) })
+}
+
+func (o *holdingOutput) SendSnapshot(stream StreamID, full *FullSnapshot, firstPage int) {
+	o.sendInOrder(stream, func() { o.Output.SendSnapshot(stream, full, firstPage) })
+}
+
+func (o *holdingOutput) SendDeltas(stream StreamID, updates [][]byte) {
+	// The delta history reuses its slice.
+	updates = slices.Clone(updates)
+	o.sendInOrder(stream, func() { o.Output.SendDeltas(stream, updates) })
+}
+
+func (o *holdingOutput) getDeadline() time.Duration {
+	if len(o.held) == 0 {
+		return timeline.Never
+	}
+	return o.held[0].deadline
+}
+
+// holdPublications takes the newest records. Below command version 5, the leader may send no stored_sequence.
+func (c *Core) holdPublications(records []*pb.CatalogRecord, now time.Duration) {
+	isPublication := func(record *pb.CatalogRecord) bool { return record.GetEffect().GetPublishChange() != 0 }
+	if c.state.CommandVersion() >= 5 && !c.state.IsRestoring() && slices.ContainsFunc(records, isPublication) {
+		deadline := now + getHoldTimeout(c.state.Settings())
+		c.output.held = append(c.output.held, heldPublication{number: c.state.Number(), sequence: c.state.Catalog().Sequence(), deadline: deadline})
+	}
+}
+
+// releasePublications sends the updates that are stored or overdue, and reports whether it has released a publication.
+func (c *Core) releasePublications(storedSequence uint64, now time.Duration) (hasReleased bool) {
+	o := c.output
+	for len(o.held) > 0 && (o.held[0].sequence <= storedSequence || now >= o.held[0].deadline) {
+		for _, update := range o.held[0].updates {
+			if c.gateways.byID[update.stream] != nil {
+				update.send()
+			}
+		}
+		o.releasedNumber, hasReleased = o.held[0].number, true
+		o.held = slices.Delete(o.held, 0, 1)
+	}
+	if hasReleased {
+		c.recordRelease(now)
+	}
+	return hasReleased
+}
+
+func (c *Core) recordRelease(now time.Duration) {
+	o, number := c.output, c.state.Number()
+	if len(o.held) > 0 {
+		number = o.held[0].number - 1
+	}
+	o.releaseTimes.Record(number, now)
+	o.releaseTimes.Trim(now - c.state.Retention())
+}
+
+// IsSnapshotHeld reports whether gateways are not yet sent the snapshot number. That ends within two heartbeat intervals.
+func (c *Core) IsSnapshotHeld(number uint64) bool {
+	return len(c.output.held) > 0 && c.output.held[0].number <= number
+}
+
+// getReleasedChange returns the number of the last publication that gateways have been sent, or a lower one.
+func (c *Core) getReleasedChange() uint64 {
+	if len(c.output.held) > 0 {
+		return c.output.releasedNumber
+	}
+	return c.machine.routing.LastChange()
+}

@@ -1,0 +1,111 @@
+package schedulercore_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// publishWithoutArchive follows decideCorrection. It archives the decision, and returns the number of the publication.
+func (h *harness) publishWithoutArchive() uint64 {
+	require.NoError(h.t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
+	h.finishArchiveRequest()
+	h.repeatUntil(3*time.Second, (*harness).runStep, func() bool { return h.machine.State().Version(2).Phase() == catalog.Visible })
+	return h.machine.State().Version(2).VisibleFrom()
+}
+
+func (h *harness) runStep() { h.runFor(50 * time.Millisecond) }
+
+// getSentNumber returns the highest number in the updates of gateways.
+func (h *harness) getSentNumber() (number uint64) {
+	for _, update := range h.gatewayUpdates {
+		number = max(number, update.GetDelta().GetNumber(), update.GetHeartbeat().GetNumber())
+	}
+	for _, full := range h.fullSnapshots {
+		number = max(number, full)
+	}
+	return number
+}
+
+// checkBaseAfterRecovery loses the schedulers' disks as soon as a gateway has a correction, whose record takes writeTime.
+func checkBaseAfterRecovery(t *testing.T, writeTime time.Duration) {
+	h := decideCorrection(t)
+	archived := h.encodeBackup()
+	number := h.publishWithoutArchive()
+	published, sequence, writtenAt := h.encodeBackup(), h.machine.State().Catalog().Sequence(), h.now+writeTime
+	h.repeatUntil(time.Minute, func(h *harness) {
+		if h.runStep(); h.now >= writtenAt && h.archiveRequest != nil {
+			if h.finishArchiveRequest(); h.core.GetArchivedSequence() >= sequence {
+				archived = published
+			}
+		}
+	}, func() bool { return h.getSentNumber() >= number })
+	request := buildCorrection(h.getSentNumber())
+	request.Add[0].Sha256, request.Add[0].Url = strings.Repeat("c", 64), "http://origin.test/3"
+	resolveRequest := func() error {
+		_, err := h.machine.State().Catalog().ResolveChange(request, "publisher", h.machine.State().Number())
+		return err
+	}
+	require.NoError(t, resolveRequest())
+	h.restoreBackup(archived)
+	h.finishRecovery(1, 2)
+	require.NoError(t, resolveRequest(), "a valid base is refused")
+}
+
+func TestRecoveryKeepsTheBaseOfAnUnarchivedPublication(t *testing.T) {
+	checkBaseAfterRecovery(t, 3*time.Second)
+}
+
+func TestStalledArchiveHoldsAPublicationForLessThanTwoHeartbeats(t *testing.T) {
+	h := decideCorrection(t)
+	number := h.publishWithoutArchive()
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream+1, "late", newHello(0), h.now))
+	require.True(t, h.core.IsSnapshotHeld(number))
+	require.False(t, h.core.IsSnapshotHeld(number-1))
+	interval := h.machine.State().Settings().HeartbeatInterval
+	require.Equal(t, interval*7/4, h.repeatUntil(2*interval, (*harness).runStep, func() bool { return h.getSentNumber() >= number }))
+	require.False(t, h.core.IsSnapshotHeld(number))
+}
+
+func TestFollowerHoldsAPublicationUntilTheLeaderReportsItStored(t *testing.T) {
+	h := decideCorrection(t)
+	number := h.publishWithoutArchive()
+	h.runStep()
+	h.finishArchiveRequest()
+	h.isPartitioned = true
+	h.runStep()
+	require.NotEmpty(t, h.proposals, "the followers are not told at once")
+	barrier := h.proposals[len(h.proposals)-1]
+	barrier.ArchivedSequence = 0
+
+	// The new core starts from the checkpoint, as a follower.
+	h.gatewayUpdates, h.fullSnapshots = nil, nil
+	h.core = schedulercore.New(schedulercore.Config{Session: 2}, h.machine, h, h.now)
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
+	h.apply(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{Periodic: true}}})
+	require.Zero(t, h.getSentNumber())
+	h.apply(barrier)
+	require.GreaterOrEqual(t, h.getSentNumber(), number)
+}
+
+func TestGatewayLagsOnlyFromTheEndOfAHold(t *testing.T) {
+	h := decideCorrection(t)
+	number := h.publishWithoutArchive()
+	reportFormerSnapshot := func(h *harness) {
+		h.reportHistoryRead(number-1, 0)
+		h.runStep()
+	}
+	h.repeatUntil(time.Minute, reportFormerSnapshot, func() bool { return !h.core.IsSnapshotHeld(number) })
+	waited := h.repeatUntil(time.Minute, reportFormerSnapshot, func() bool {
+		change, err := h.core.GetChange(2, h.now)
+		require.NoError(t, err)
+		return change.GetServed()
+	})
+	require.GreaterOrEqual(t, waited, h.machine.State().Settings().SilenceTimeout())
+}
