@@ -22,15 +22,19 @@ A chunk that was visible up to the recovery is not awaited. Its reads fail eithe
 
 If such a chunk cannot be downloaded, it is published as unavailable: at once if its object is missing or no disk has space, and otherwise after a quarter of `grace_window`, which a fill counts from the last progress.
 
-No rule does better. Take the last message that the former leader needs before a gateway shows a correction, be it the answer to a write of the decision, of a second record, or a worker's confirmation. In one history it arrives, and one gateway shows the correction and is then cut off. In the other it is lost. The archive and all other nodes are equal in both, so a recovery acts alike. If no copy can be had, its first snapshot can:
+Two questions are separate: whether such a chunk must ever be listed, which has a proof, and when, which is a trade-off.
+
+**Whether.** Assume that no worker has the chunk, and that the origin does not serve it for longer than `grace_window`. Take the last message that the former leader needs before a gateway shows a correction, be it the answer to a write of the decision, of a second record, or a worker's confirmation. In one history it arrives, and one gateway shows the correction and is then cut off. In the other it is lost. The archive and all other nodes are equal in both, so a recovery acts alike. Before the leases end, its first snapshot can:
 
 | choice | broken promise |
 | --- | --- |
 | show the former version | that gateway's readers go back to replaced rows |
 | omit the chunk | answers are silently partial |
-| never come | one lost chunk ends every lease, and all queries of all datasets |
+| not come | one lost chunk ends every lease, and all queries of all datasets |
 | list the correction without a holder | its reads fail explicitly, as after the crash of all replicas of any visible chunk |
 
-The last is the state of the first history without any recovery. Archiving the publication before its announcement only moves that last message. A fill has no former version to show.
+The last is the state of the first history without any recovery. Archiving the publication before its announcement only moves that last message. Asking the gateways would settle it only if all answered, and the one that showed the correction may have crashed. A fill has no former version to show.
+
+**When.** Any deadline before the end of the leases is safe. A longer wait helps only if the object returns or its download ends within it, and then replaces errors by the former rows for that time. It also stops all changes and gateway starts, and leaves less of each lease for the outage before the recovery, whose length no scheduler knows. A quarter of `grace_window` is a choice between those costs, not a bound. With the default settings, it leaves the leases three quarters.
 
 **Tests.** `TestFillPublishesNoChunkWithoutAHolder`, `TestFillWaitsForTheFloorOfAChunkThatItDownloads`, `TestFillWaitsForDownloadsWhileTheyProgress`, `TestRecoveryDownloadsADecidedCorrectionBeforeItsFirstSnapshot`, `TestLostCorrectionDelaysARecoveryByAQuarterOfTheLeases`, `TestAdministratorEndsTheWaitForDownloads`, `TestEmptySchedulersDoNotPassForTheLostCluster`. `TestRecoveryPublishesNoCorrectionWithoutAHolder` shows what remains.
