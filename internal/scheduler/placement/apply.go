@@ -63,6 +63,12 @@ func (s *State) Apply(term uint64, command *pb.Command) *Result {
 func (s *State) dispatchCommand(command *pb.Command) error {
 	if version := command.GetCommandVersion(); version > s.CommandVersion() && s.ClusterID() != "" {
 		s.applyEffect(catalog.NewRaiseEffect(version))
+		// A scheduler of v0.4.0 has sent these without their former key fields, which no checksum covers.
+		for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence()) {
+			if len(dataset.ToRouting().GetFormerKeyFields()) > 0 {
+				s.touchDataset(dataset)
+			}
+		}
 	}
 	if initialize := command.GetInitialize(); initialize != nil {
 		return s.applyInitialize(initialize, command.GetCommandVersion())
