@@ -56,7 +56,6 @@ At a load average of about 275, three histories of one run had `stale_snapshot` 
 
 ## Leads, only read
 
-- A recovery merges served batches without comparing their sequences. `RetainSnapshot` ignores version URLs from before a recovery.
 - A wrong `--config` could make a copy of a cluster that v0.3.0 created, while its nodes are down.
 - A leader that alone is cut off from the workers takes 6 s for each change (seen once), and its probes may not keep up with 2,000 workers.
 - On workers limited to 200 kB/s, a scan took 1.7 times as long as with v0.4.0 (one comparison).
