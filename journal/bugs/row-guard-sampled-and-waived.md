@@ -2,7 +2,7 @@
 
 **Found by** developers and independent testers (models) of the fixes in json-lines-compared-by-bytes.md, replaced-object-blocks-json-correction.md and one-failing-object-waives-row-counts.md.
 
-**Symptom.** A correction lost most rows without `--allow-shrink` if they lay between two sampled ranges, if the replaced object was lost, overwritten or unavailable, or if 16 other objects of its host were. Overwritten Parquet was compared only by bytes, and its correction was refused if v0.4.0 had published it with a duration.
+**Symptom.** A correction lost most rows without `--allow-shrink` if they lay between two sampled ranges, if the replaced object was lost, overwritten or unavailable, or if 16 other objects of its host were. With `--allow-empty`, a sample of very long rows passed for an empty chunk. Overwritten Parquet was compared only by bytes, and its correction was refused if v0.4.0 had published it with a duration.
 
 **Cause.** The guard estimated, and fell back to bytes so that the repair of an object needed no flag.
 
@@ -12,4 +12,4 @@
 
 **Cost.** The leader reads the whole new object, also of a patch, and the old one unless it has that count: up to 1 GB for a correction of 500 MB. On loopback, in one run on a busy machine, that overlapped with the work of the worker. From the submission, a 500 MB rewrite was visible after 2.6 s, and a patch after 0.9 to 1.1 s, against 2.7 s and 1.1 s before. Its dry run took 0.7 s and 3 requests. Over a link of 100 MB/s, a patch would wait 5 to 10 s. A new leader counts again. A chunk without an object and without a reachable copy needs `--allow-shrink`, unless the same bytes replace it.
 
-**Tests.** `TestShrinkGuardCountsTheRowsBetweenTwoSampledRanges`, `TestShrinkGuardCountsTheRowsOfAnUnavailableReplacedObject`, `TestUnavailableReplacedObjectsDoNotWaiveTheRowCountOfALaterOne`, `TestRowsOfALostOrOverwrittenObjectAreCountedInACopy`, `TestRowsOfALostObjectAreCountedInItsParts`, `TestCorrectionNamesItsFlagIfNoNodeHasTheReplacedRows`, `TestDryRunWaitsForACountThatOutlastsItsCall`, `TestRowCountIsExactForAnyRowSizes`, `TestRowCounterSeparatesTheTablesAtAnyWriteSize`.
+**Tests.** `TestShrinkGuardCountsTheRowsBetweenTwoSampledRanges`, `TestShrinkGuardCountsTheRowsOfAnUnavailableReplacedObject`, `TestUnavailableReplacedObjectsDoNotWaiveTheRowCountOfALaterOne`, `TestRowsOfALostOrOverwrittenObjectAreCountedInACopy`, `TestRowsOfALostObjectAreCountedInItsParts`, `TestCorrectionNamesItsFlagIfNoNodeHasTheReplacedRows`, `TestDryRunWaitsForACountThatOutlastsItsCall`, `TestAllowEmptyDoesNotWaiveTheRowsOfALargeCorrection`, `TestRowCountIsExactForAnyRowSizes`, `TestRowCounterSeparatesTheTablesAtAnyWriteSize`.

@@ -3,6 +3,7 @@ package replacement
 import (
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -51,8 +52,30 @@ func (s TableSizes) IsEmpty() bool {
 // CompareWith returns an ErrShrink for the first table that has a Shrinkage. A missing table is a change of the schema instead.
 func (s TableSizes) CompareWith(former TableSizes) error { return s.compareTables(former, false) }
 
-// CompareRowsWith is CompareWith for the results of AddRowCounts.
-func (s TableSizes) CompareRowsWith(former TableSizes) error { return s.compareTables(former, true) }
+// CompareRowsWith is CompareWith for the results of AddRowCounts. It also compares the sums of all
+// tables if their names cannot pair them: if a plain chunk meets a ZIP chunk, or no table keeps its name.
+func (s TableSizes) CompareRowsWith(former TableSizes) error {
+	if err := s.compareTables(former, true); err != nil {
+		return err
+	}
+	hasPlainChunk := s[""] != nil || former[""] != nil
+	if !hasPlainChunk && slices.ContainsFunc(slices.Collect(maps.Keys(s)), func(name string) bool { return former[name] != nil }) {
+		return nil
+	}
+	return s.sumTables().compareTables(former.sumTables(), true)
+}
+
+// sumTables returns one table without a name.
+func (s TableSizes) sumTables() TableSizes {
+	sumsByStart := map[int64]*pb.ChunkSpec{}
+	for _, chunks := range s {
+		for _, chunk := range chunks {
+			sum := sumsByStart[chunk.Start].GetSize()
+			sumsByStart[chunk.Start] = &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: sum + min(chunk.Size, math.MaxInt64-sum)}
+		}
+	}
+	return TableSizes{"": sortByStart(slices.Collect(maps.Values(sumsByStart)))}
+}
 
 func (s TableSizes) compareTables(former TableSizes, areRowCounts bool) error {
 	for _, fileName := range slices.Sorted(maps.Keys(s)) {

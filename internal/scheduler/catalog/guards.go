@@ -88,6 +88,17 @@ func (c Change) requireSchemaChecks(allowsChange bool) {
 	}
 }
 
+// checkTablesRemain refuses an addition without a schema for the keys of a ZIP chunk. The leader compares the schemas of the others.
+func (c Change) checkTablesRemain() error {
+	for _, added := range c.adds {
+		if !added.mayHaveSchema() && slices.ContainsFunc(selectOverlapping(c.removes, added.getKeys()), func(removed Version) bool { return removed.Format() == format.Zip }) {
+			return Errorf(Conflict, "chunk %s has the format %s, and so lacks the tables of the ZIP chunk that it replaces%s; if this is intended, set allow_schema_change (--allow-schema-change)",
+				added.getKeys(), format.GetName(added.Format()), noEffectText)
+		}
+	}
+	return nil
+}
+
 // WasVisible reports whether a pending version restores or moves a chunk, with its range, bytes and format.
 func (v Version) WasVisible() bool {
 	return v.HasPublishedBytes() || !v.dataset.findTwin(v).IsZero()

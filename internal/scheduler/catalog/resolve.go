@@ -321,6 +321,11 @@ func (r *resolver) validateAdditions(change Change) error {
 	if err := r.dataset.resolveFormats(change.adds, request.GetDetectedFormats()); err != nil {
 		return err
 	}
+	if !request.GetAllowSchemaChange() {
+		if err := change.checkTablesRemain(); err != nil {
+			return err
+		}
+	}
 	if request.GetAllowShrink() || len(change.adds) == 0 || len(change.removes) == 0 {
 		return nil
 	}

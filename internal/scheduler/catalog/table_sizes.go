@@ -37,10 +37,7 @@ func (c Change) requireTableChecks() {
 			continue
 		}
 		isComparable := func(version Version) bool {
-			if version.Format() == format.JSONLines {
-				return first.Format() == format.JSONLines || first.Format() == format.Parquet
-			}
-			return format.HasSchema(version.Format())
+			return format.HasSchema(version.Format()) || version.Format() == format.JSONLines && first.Format() != formatUnknown
 		}
 		adds, removes := c.listConnected(first)
 		first.needsTableCheck = slices.ContainsFunc(removes, isComparable) && !slices.EqualFunc(adds, removes, Version.hasContentsOf)
