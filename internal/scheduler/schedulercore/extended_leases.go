@@ -52,6 +52,11 @@ func (l *leader) updateExtendedLeaseNames(barrier *pb.Barrier, now time.Duration
 	}
 }
 
+// acceptsExtendedVotes is false from the record that half of the committee has no extended lease, until the next outage.
+func (l *leader) acceptsExtendedVotes() bool {
+	return len(l.state.Catalog().Roster().GetExtendedLeaseNames()) > 0
+}
+
 func (l *leader) lacksExtendedLease(name string, now time.Duration) bool {
 	vote, hasReported := l.fence.votes[name]
 	// An earlier report may precede a heartbeat in transit.
@@ -70,7 +75,7 @@ func setExtendedLease(heartbeat *pb.Heartbeat, barrier *pb.Barrier, witness *pb.
 func (l *leader) getExtendedQuorumSequence(members []string, now time.Duration) uint64 {
 	// A lease that follows a record comes with its position.
 	expiredSequence := l.core.committee.extendedExpiryTimes.GetNumberAt(l.state.Elapsed())
-	if len(members) == 0 || expiredSequence == l.state.Catalog().Sequence() {
+	if len(members) == 0 || !l.acceptsExtendedVotes() || expiredSequence == l.state.Catalog().Sequence() {
 		return l.state.Catalog().Sequence()
 	}
 	sequences := l.listConfirmedSequences(members, func(name string) bool { return l.lacksExtendedLease(name, now) })

@@ -170,7 +170,7 @@ func (l *leader) getQuorumTime(members []string, getTime func(voteTimes) time.Du
 		if vote.ordinary.isCast {
 			ordinary = append(ordinary, getTime(vote.ordinary))
 		}
-		if vote.extended.isCast {
+		if vote.extended.isCast && l.acceptsExtendedVotes() {
 			extended = append(extended, getTime(vote.extended))
 		}
 	}
