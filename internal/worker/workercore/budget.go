@@ -1,6 +1,7 @@
 package workercore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -93,6 +94,8 @@ type budget struct {
 	startedAt time.Duration
 	// uploadDemandUntil is when the last peer request stops counting as demand.
 	uploadDemandUntil time.Duration
+	// uploadsPreemptedAt is when an urgent download first met the current demand, or zero.
+	uploadsPreemptedAt time.Duration
 }
 
 // getCycleBudget returns rate x cycle. It is at least one byte, so that every
@@ -134,9 +137,16 @@ func (c *Core) hasBudgetStarted(now time.Duration) bool {
 	return c.hasCommittedSettings && now >= c.getBudgetStart()
 }
 
-// areUploadsPreempted reports whether an urgent download takes the whole budget. One from
-// a peer does not, because two workers could then wait for each other.
-func (c *Core) areUploadsPreempted() bool {
+// areUploadsPreempted reports whether an urgent download takes the whole budget. A peer
+// that waits for longer than maxPreemptionCycles has no other source, and gets its half.
+func (c *Core) areUploadsPreempted(now time.Duration) bool {
+	const maxPreemptionCycles = 10
+	preemptedAt := c.budget.uploadsPreemptedAt
+	return c.hasUrgentDownload() && (preemptedAt == 0 || now-preemptedAt < maxPreemptionCycles*c.settings.Cycle)
+}
+
+// hasUrgentDownload ignores one from a peer, because two workers could then wait for each other.
+func (c *Core) hasUrgentDownload() bool {
 	if len(c.queue) == 0 {
 		return false
 	}
@@ -150,7 +160,7 @@ func (c *Core) getFreeDownloadBudget(now time.Duration) int64 {
 		return 0
 	}
 	downloaded, uploaded := c.getUsedBudget(now)
-	if now < c.budget.uploadDemandUntil && !c.areUploadsPreempted() {
+	if now < c.budget.uploadDemandUntil && !c.areUploadsPreempted(now) {
 		uploaded = max(uploaded, c.getCycleBudget()/2)
 	}
 	return c.getCycleBudget() - downloaded - uploaded
@@ -186,13 +196,21 @@ func (c *Core) findExpiry(byteCount int64, after time.Duration) time.Duration {
 // counts them as outstanding until FinishUpload. If that is not all, the driver asks again at retryAt.
 func (c *Core) ChargeUpload(byteCount int64, now time.Duration) (granted int64, retryAt time.Duration) {
 	cycle := c.settings.Cycle
+	if now >= c.budget.uploadDemandUntil {
+		c.budget.uploadsPreemptedAt = 0
+	}
 	c.budget.uploadDemandUntil = now + 2*cycle
-	if c.hasBudgetStarted(now) && !c.areUploadsPreempted() {
+	if c.hasBudgetStarted(now) && !c.areUploadsPreempted(now) {
 		downloaded, uploaded := c.getUsedBudget(now)
 		if len(c.queue) > 0 {
 			downloaded = max(downloaded, c.getCycleBudget()/2)
 		}
 		granted = max(0, min(byteCount, c.getCycleBudget()-downloaded-uploaded))
+	}
+	if c.hasUrgentDownload() {
+		c.budget.uploadsPreemptedAt = cmp.Or(c.budget.uploadsPreemptedAt, now)
+	} else if granted > 0 {
+		c.budget.uploadsPreemptedAt = 0
 	}
 	c.budget.uploads.outstanding += granted
 	c.scheduleDownloads(now)
