@@ -133,7 +133,9 @@ func (c *Collector) expireVersions(step *Step) {
 	}
 	c.expiryRetries = nil
 	for version := range c.replaced.PopDue(c.state.GetExpiryLimit(step.ExpiredNumber)) {
-		step.Add(&pb.Operation{Kind: placement.OpExpireVersion, Version: version.ID()})
+		if !isNeededPart(c.state, version) {
+			step.Add(&pb.Operation{Kind: placement.OpExpireVersion, Version: version.ID()})
+		}
 		c.expiryRetries = append(c.expiryRetries, version)
 		if step.IsFull() {
 			return
@@ -186,7 +188,7 @@ func (c *Collector) collectCopy(step *Step, version placement.Version, replica p
 	case worker.Liveness() == placement.Dead && isRetained(version, replica):
 		operation.Kind = placement.OpForget
 		c.rememberExpiredCopy(retiredCopy{version, worker, replica.Since()}, step.Now)
-	case isNeededRoute(version, replica, step.ExpiredNumber):
+	case isNeededRoute(version, replica, step.ExpiredNumber) || isNeededPart(c.state, version):
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = placement.OpDrop

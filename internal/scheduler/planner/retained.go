@@ -59,3 +59,19 @@ func isNeededRoute(version placement.Version, replica placement.Replica, expired
 	}
 	return isRetainedVersion(version, expiredNumber) && replica.Worker().IsEligible() && !version.HasReplica(isServing)
 }
+
+// isNeededPart reports whether version is a retired part of a visible chunk whose whole copies lack their floor. It then
+// outlasts its retention, unless a whole copy serves the chunk and the repair lacks space, which the parts may occupy.
+func isNeededPart(current *placement.State, version placement.Version) bool {
+	whole := version.GetWhole()
+	if version.Phase() != catalog.Replaced || whole.Phase() != catalog.Visible || whole.CountEligible(placement.Listed) >= whole.Floor() {
+		return false
+	}
+	for worker := range current.Workers() {
+		hasSpace := worker.Spec().GetCapacity()-worker.GetOccupiedBytes() >= worker.GetCharge(whole)
+		if hasSpace && worker.IsEligible() && !worker.IsDraining() && whole.FindReplica(worker).IsZero() {
+			return true
+		}
+	}
+	return whole.CountEligible(placement.Listed) == 0 || whole.CountEligible(placement.Assigned)+whole.CountEligible(placement.Confirmed) > 0
+}
