@@ -122,6 +122,8 @@ func TestRepairsAndDrainsResumeAfterAllWorkersRestartedWithoutTheArchive(t *test
 func TestTruncatedArchiveIsRefusedUntilItIsReplaced(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	// This record follows the last snapshot, for which the leader would otherwise append one at its next heartbeat.
+	w.runCommand("dataset create events --replicas 1")
 	waitUntil(t, "the archive has every record", func() bool { return w.getArchiveStatus().UnarchivedRecords == 0 })
 	for _, path := range listArchiveObjects(t, dev, "log")[2:] {
 		require.NoError(t, os.Remove(path))
