@@ -61,7 +61,7 @@ func isNeededRoute(version placement.Version, replica placement.Replica, expired
 }
 
 // isNeededPart reports whether version is a retired part of a visible chunk whose whole copies lack their floor. It then
-// outlasts its retention, unless a whole copy serves the chunk and the repair lacks space, which the parts may occupy.
+// outlasts its retention, unless the repair lacks space, which the parts may occupy, and they are not the chunk's only copy.
 func isNeededPart(current *placement.State, version placement.Version) bool {
 	whole := version.GetWhole()
 	if version.Phase() != catalog.Replaced || whole.Phase() != catalog.Visible || whole.CountEligible(placement.Listed) >= whole.Floor() {
@@ -73,5 +73,6 @@ func isNeededPart(current *placement.State, version placement.Version) bool {
 			return true
 		}
 	}
-	return whole.CountEligible(placement.Listed) == 0 || whole.CountEligible(placement.Assigned)+whole.CountEligible(placement.Confirmed) > 0
+	isOnlyCopy := whole.CountEligible(placement.Listed) == 0 && whole.HasCopyOfEachRetiredPart()
+	return isOnlyCopy || whole.CountEligible(placement.Assigned)+whole.CountEligible(placement.Confirmed) > 0
 }
