@@ -56,8 +56,8 @@ type Config struct {
 	// AttemptTimeout is how long a node may take before the next one is tried. A
 	// scheduler that answers no probe is left after about a third of it. It doubles
 	// after each timeout, so that a slow call completes too. A request to a scheduler
-	// gets it once more for each 256 KiB. An answer that stalls for ten times as long is incomplete,
-	// unless it is a scan whose gateway answers health checks.
+	// gets it once more for each 256 KiB. An answer is incomplete if its gateway sends neither rows nor
+	// keep-alive markers for ten times as long, or in a filter for a hundred times.
 	AttemptTimeout time.Duration
 	// ClusterID is the cluster that issued the change IDs and snapshot numbers that the caller passes.
 	// Another cluster refuses them. Empty selects that of the first change or snapshot that the client sees.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -15,6 +17,7 @@ import (
 )
 
 // newSilentScanClient returns a client whose gateway continues a scan only after two health checks, or hangs in them.
+// After its header, a healthy one sends keep-alive markers instead, for longer than the timeout of a scan.
 func newSilentScanClient(t *testing.T, sendsHeader, isHealthy bool) *Client {
 	var checkCount atomic.Int64
 	client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
@@ -28,6 +31,13 @@ func newSilentScanClient(t *testing.T, sendsHeader, isHealthy bool) *Client {
 		response.Header().Set("Chunksched-Snapshot", "5")
 		if sendsHeader {
 			_ = http.NewResponseController(response).Flush()
+		}
+		for range 320 {
+			if sendsHeader && isHealthy && request.Header.Get(keepAliveHeader) != "" && ctxtime.Sleep(request.Context(), 100*time.Millisecond) {
+				_, _ = io.WriteString(response, "\x1e"+keepAliveDocument)
+				_ = http.NewResponseController(response).Flush()
+				checkCount.Add(1)
+			}
 		}
 		for !isHealthy || checkCount.Load() < 2 {
 			if !ctxtime.Sleep(request.Context(), 10*time.Millisecond) {
@@ -70,30 +80,26 @@ func TestSilentScanLastsWhileItsGatewayIsHealthy(t *testing.T) {
 func TestSilentScanEndsIfOnlyOtherGatewaysAreHealthy(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
-		instance       string
 		sendsHeader    bool
 		attemptTimeout time.Duration
 	}{
-		"known instance":    {"hanging", true, 100 * time.Millisecond},
-		"gateway of v0.4.0": {"", true, 10 * time.Millisecond},
-		"before the header": {"", false, 10 * time.Millisecond},
+		"after the header":  {true, 100 * time.Millisecond},
+		"before the header": {false, 10 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
 				if request.URL.Path == "/healthz" {
-					response.Header().Set("Chunksched-Instance", "other")
 					return
 				}
 				response.Header().Set("Chunksched-Snapshot", "5")
-				response.Header().Set("Chunksched-Instance", testCase.instance)
 				if testCase.sendsHeader {
 					_ = http.NewResponseController(response).Flush()
 				}
 				<-request.Context().Done()
 			})
 			client.config.AttemptTimeout, client.config.RetryTimeout = testCase.attemptTimeout, 3*testCase.attemptTimeout
-			// With a known instance, this precedes the limit on any silence.
+			// After the header, this precedes the limit on any silence.
 			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
 			defer cancel()
 			answer, err := client.QueryRows(ctx, Query{Dataset: "blocks", Where: []string{"key:1"}})
@@ -107,31 +113,24 @@ func TestSilentScanEndsIfOnlyOtherGatewaysAreHealthy(t *testing.T) {
 	}
 }
 
-func TestSilentScanLastsWhileItsGatewayAnswersSomeHealthChecks(t *testing.T) {
+func TestKeepAliveMarkersAreRemovedAtAnyReadBoundary(t *testing.T) {
 	t.Parallel()
-	var checkCount atomic.Int64
-	client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
-		response.Header().Set("Chunksched-Instance", "scanning")
-		if request.URL.Path == "/healthz" {
-			if checkCount.Add(1)%40 != 0 {
-				response.Header().Set("Chunksched-Instance", "other")
+	marker := string(rune(problemSeparator)) + keepAliveDocument
+	interrupted := marker + sortedRows[:5] + marker + marker + sortedRows[5:] + marker
+	for body, expectedErr := range map[string]error{
+		interrupted + "\x1e{\"status\":200}": nil,
+		interrupted:                          ErrIncomplete,
+		interrupted + marker[:9]:             ErrIncomplete,
+		interrupted + "\x1e{\"status\":422,\"code\":\"scan_limit\"}": ErrIncomplete,
+	} {
+		for _, wrap := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.DataErrReader} {
+			for bufferSize := 1; bufferSize <= len(body); bufferSize++ {
+				answer := &Answer{body: io.NopCloser(wrap(strings.NewReader(body))), cancel: func() {}, stallTimeout: time.Minute, needsEndMarker: true}
+				var rows strings.Builder
+				_, err := io.CopyBuffer(&rows, answer, make([]byte, bufferSize))
+				require.ErrorIs(t, err, expectedErr)
+				require.Equal(t, sortedRows, rows.String())
 			}
-			return
 		}
-		response.Header().Set("Chunksched-Snapshot", "5")
-		_ = http.NewResponseController(response).Flush()
-		for checkCount.Load() < 130 {
-			if !ctxtime.Sleep(request.Context(), 10*time.Millisecond) {
-				return
-			}
-		}
-		_, _ = io.WriteString(response, sortedRows)
-	})
-	client.config.AttemptTimeout = 300 * time.Millisecond
-	answer, err := client.QueryRows(t.Context(), Query{Dataset: "blocks", Where: []string{"key:1"}})
-	require.NoError(t, err)
-	defer answer.Close()
-	rows, err := io.ReadAll(answer)
-	require.NoError(t, err)
-	assert.Equal(t, sortedRows, string(rows))
+	}
 }

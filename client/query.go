@@ -14,9 +14,9 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -29,7 +29,10 @@ const (
 	problemSeparator = 0x1e
 	// endMarkerHeader requests and announces a last document with the status 200.
 	endMarkerHeader = "Chunksched-End-Marker"
-	// stallTimeoutFactor, times Config.AttemptTimeout, limits one Read of an answer. It
+	// keepAliveHeader requests keepAliveDocument, after a problemSeparator, whenever such an answer is silent for that many milliseconds.
+	keepAliveHeader   = "Chunksched-Keep-Alive"
+	keepAliveDocument = `{"status":102}`
+	// stallTimeoutFactor, times Config.AttemptTimeout, limits a silence within an answer. It
 	// lets a gateway try several replicas of a chunk.
 	stallTimeoutFactor = 10
 )
@@ -123,8 +126,8 @@ type Answer struct {
 	body         io.ReadCloser
 	cancel       context.CancelFunc
 	stallTimeout time.Duration
-	// waitForFailure is nil unless the query is a scan. See Client.waitForGatewayFailure.
-	waitForFailure func(isSettled *atomic.Bool)
+	// unread has the bytes of body that followed a problemSeparator in the same read.
+	unread bytes.Buffer
 	// needsEndMarker means that the gateway has announced one.
 	needsEndMarker bool
 	// isInsideRow means that the last byte read is no line feed.
@@ -133,27 +136,24 @@ type Answer struct {
 	err error
 }
 
-func (a *Answer) Read(buffer []byte) (int, error) {
-	if a.err != nil {
-		return 0, a.err
+func (a *Answer) Read(buffer []byte) (length int, err error) {
+	for length == 0 && a.err == nil && len(buffer) > 0 {
+		length, a.err = a.readUntilDocument(buffer)
 	}
-	var isSettled atomic.Bool
-	stallTimer := time.AfterFunc(a.stallTimeout, func() {
-		if a.waitForFailure != nil {
-			a.waitForFailure(&isSettled)
-		}
-		if isSettled.CompareAndSwap(false, true) {
-			a.cancel()
-		}
-	})
+	return length, a.err
+}
+
+// readUntilDocument makes one read, and consumes the document that follows its rows.
+func (a *Answer) readUntilDocument(buffer []byte) (int, error) {
+	stallTimer := time.AfterFunc(a.stallTimeout, a.cancel)
 	defer stallTimer.Stop()
-	length, err := a.body.Read(buffer)
+	source := io.MultiReader(&a.unread, a.body)
+	length, err := source.Read(buffer)
 	if index := bytes.IndexByte(buffer[:length], problemSeparator); index >= 0 {
-		defer isSettled.Store(true)
-		a.err = readEndDocument(io.MultiReader(bytes.NewReader(buffer[index+1:length]), io.LimitReader(a.body, maxProblemBytes)))
-		return index, a.err
+		a.unread = *bytes.NewBuffer(slices.Concat(buffer[index+1:length], a.unread.Bytes()))
+		return index, readDocument(io.MultiReader(&a.unread, a.body))
 	}
-	if isSettled.Swap(true) {
+	if !stallTimer.Stop() {
 		err = fmt.Errorf("the gateway has sent nothing for %s", a.stallTimeout)
 	}
 	if length > 0 {
@@ -168,14 +168,19 @@ func (a *Answer) Read(buffer []byte) (int, error) {
 	case err != nil && !isEnd:
 		err = fmt.Errorf("%w: %s", ErrIncomplete, err.Error())
 	}
-	a.err = err
 	return length, err
 }
 
-// readEndDocument returns io.EOF for the end marker. It reads all of rest, so that the connection can be reused.
-func readEndDocument(rest io.Reader) error {
+// readDocument returns nil for keepAliveDocument, and io.EOF for the end marker. After any
+// other document than the first, it reads all of rest, so that the connection can be reused.
+func readDocument(rest io.Reader) error {
+	start, startErr := io.ReadAll(io.LimitReader(rest, int64(len(keepAliveDocument))))
+	if string(start) == keepAliveDocument {
+		return nil
+	}
 	var document QueryError
-	encoded, err := io.ReadAll(rest)
+	encoded, err := io.ReadAll(io.MultiReader(bytes.NewReader(start), io.LimitReader(rest, maxProblemBytes)))
+	err = cmp.Or(startErr, err)
 	switch {
 	case json.Unmarshal(encoded, &document) != nil:
 		return ErrIncomplete
@@ -271,6 +276,7 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 	}
 	request.Header.Set("Accept-Encoding", chooseEncoding(request.URL))
 	request.Header.Set(endMarkerHeader, "true")
+	request.Header.Set(keepAliveHeader, strconv.FormatInt(min(c.config.AttemptTimeout, time.Minute).Milliseconds(), 10))
 	headerTimer := c.startHeaderTimer(ctx, gatewayIndex, query, timeout, cancel)
 	response, err := c.gatewayHTTP.Do(request)
 	if err == nil {
@@ -303,10 +309,6 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 	if problem == nil {
 		stallTimeout := headerTimer.getFactor() * stallTimeoutFactor * c.config.AttemptTimeout
 		result.answer = &Answer{Snapshot: snapshot, Stale: result.isStale, body: response.Body, cancel: cancel, stallTimeout: stallTimeout}
-		if headerTimer.isScan.Load() {
-			instance := response.Header.Get(instanceHeader)
-			result.answer.waitForFailure = func(isSettled *atomic.Bool) { c.waitForGatewayFailure(ctx, gatewayIndex, instance, isSettled) }
-		}
 		result.answer.needsEndMarker = response.Header.Get(endMarkerHeader) == "true"
 		return result
 	}

@@ -14,15 +14,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
-const (
-	// instanceHeader identifies a gateway's process in its answers to /rows and /healthz.
-	instanceHeader = "Chunksched-Instance"
-	// maxOtherInstanceChecks limits the consecutive health checks that other gateways of a load balancer answer.
-	maxOtherInstanceChecks = 100
-	// maxSilenceFactor, times Config.AttemptTimeout, limits the health checks of one
-	// silence. With DefaultAttemptTimeout, that is the default of max_query_duration.
-	maxSilenceFactor = 600
-)
+// maxSilenceFactor, times Config.AttemptTimeout, limits the health checks before a
+// header. With DefaultAttemptTimeout, that is the default of max_query_duration.
+const maxSilenceFactor = 600
 
 // headerTimer limits the wait for a response header. A scan, which may find no row for
 // a long time, gets stallTimeoutFactor times as long as a request that only copies bytes, and after one
@@ -50,7 +44,7 @@ func (c *Client) startHeaderTimer(ctx context.Context, gatewayIndex int, query Q
 	for _, factor := range []time.Duration{1, stallTimeoutFactor} {
 		t.timers = append(t.timers, time.AfterFunc(factor*t.timeout, func() {
 			if factor > 1 && t.isScan.Load() && timeout > c.config.AttemptTimeout {
-				c.waitForGatewayFailure(ctx, gatewayIndex, "", &t.isSettled)
+				c.waitForGatewayFailure(ctx, gatewayIndex, &t.isSettled)
 			}
 			if factor >= t.getFactor() && t.isSettled.CompareAndSwap(false, true) {
 				cancel()
@@ -60,40 +54,29 @@ func (c *Client) startHeaderTimer(ctx context.Context, gatewayIndex int, query Q
 	return t
 }
 
-// waitForGatewayFailure returns once the gateway fails a health check, isSettled is set, ctx ends, or maxSilenceFactor
-// is reached. instance is the instanceHeader of the scan's answer, or empty if that is unknown.
-func (c *Client) waitForGatewayFailure(ctx context.Context, gatewayIndex int, instance string, isSettled *atomic.Bool) {
+// waitForGatewayFailure returns once the gateway fails a health check, isSettled is set, ctx ends, or maxSilenceFactor is reached.
+func (c *Client) waitForGatewayFailure(ctx context.Context, gatewayIndex int, isSettled *atomic.Bool) {
 	ctx, cancel := context.WithTimeout(ctx, maxSilenceFactor*c.config.AttemptTimeout)
 	defer cancel()
-	for otherCount := 0; !isSettled.Load() && otherCount < maxOtherInstanceChecks; {
-		switch responder, isHealthy := c.checkGatewayHealth(ctx, gatewayIndex); {
-		case !isHealthy:
-			return
-		case instance == "" || responder == "" || responder == instance:
-			otherCount = 0
-			ctxtime.Sleep(ctx, c.config.AttemptTimeout)
-		default:
-			otherCount++
-			ctxtime.Sleep(ctx, stallTimeoutFactor*c.config.AttemptTimeout/maxOtherInstanceChecks)
-		}
+	for !isSettled.Load() && c.isGatewayHealthy(ctx, gatewayIndex) {
+		ctxtime.Sleep(ctx, c.config.AttemptTimeout)
 	}
 }
 
-// checkGatewayHealth also accepts a refused connection, because a gateway that shuts down finishes its queries.
-func (c *Client) checkGatewayHealth(ctx context.Context, gatewayIndex int) (instance string, isHealthy bool) {
+// isGatewayHealthy also accepts a refused connection, because a gateway that shuts down finishes its queries.
+func (c *Client) isGatewayHealthy(ctx context.Context, gatewayIndex int) bool {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeoutFactor*c.config.AttemptTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(c.config.Gateways[gatewayIndex], "/")+"/healthz", nil)
 	if err != nil {
-		return "", false
+		return false
 	}
-	request.Close = true // A TCP load balancer chooses a gateway only for a new connection.
 	response, err := c.gatewayHTTP.Do(request)
 	if err != nil {
-		return "", errors.Is(err, syscall.ECONNREFUSED)
+		return errors.Is(err, syscall.ECONNREFUSED)
 	}
 	defer response.Body.Close()
-	return response.Header.Get(instanceHeader), response.StatusCode == http.StatusOK
+	return response.StatusCode == http.StatusOK
 }
 
 func (t *headerTimer) getFactor() time.Duration {

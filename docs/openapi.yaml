@@ -195,6 +195,10 @@ paths:
           in: header
           description: 'With true, an answer of unknown length repeats this header, and ends with the byte 0x1E and {"status":200}.'
           schema: {type: boolean}
+        - name: Chunksched-Keep-Alive
+          in: header
+          description: 'An answer with an end marker has the byte 0x1E and {"status":102} after each silence of this many milliseconds, or of 100 if that is more.'
+          schema: {type: integer, minimum: 0}
       responses:
         "200":
           description: JSON Lines in key order, with equal keys as in the file.

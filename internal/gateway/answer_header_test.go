@@ -49,14 +49,3 @@ func TestRowsOfUnknownLengthEndWithTheRequestedMarker(t *testing.T) {
 		assert.NotContains(t, string(short.body), "\x1e")
 	}
 }
-
-func TestHealthCheckNamesTheInstanceOfAScan(t *testing.T) {
-	t.Parallel()
-	cluster := fakecluster.New(t, nil)
-	cluster.PutChunks(0, 20000)
-	g, other := startGateway(t, cluster), startGateway(t, cluster)
-	instance := g.get(datasetPath+"/rows?fields=key", "Chunksched-End-Marker", "true").header.Get("Chunksched-Instance")
-	assert.NotEmpty(t, instance)
-	assert.Equal(t, instance, g.get("/healthz").header.Get("Chunksched-Instance"))
-	assert.NotEqual(t, instance, other.get("/healthz").header.Get("Chunksched-Instance"))
-}

@@ -26,8 +26,6 @@ const (
 	newestSnapshotHeader = "Chunksched-Newest-Snapshot"
 	// endMarkerHeader is also a request header.
 	endMarkerHeader = "Chunksched-End-Marker"
-	// instanceHeader lets a client behind a load balancer tell whether the gateway of its scan has answered /healthz.
-	instanceHeader = "Chunksched-Instance"
 )
 
 // Shared header values, which save an allocation for each answer.
@@ -77,6 +75,7 @@ type exchange struct {
 	isMetadata bool
 	// needsEndMarker starts as the client's request for one. From headerSent on, it means that one is announced.
 	needsEndMarker bool
+	keepAlive      keepAlive
 	// compressor is set with headerSent, and only if isCompressible.
 	isCompressible bool
 	compressor     *compressor
@@ -237,6 +236,9 @@ func (e *exchange) Write(data []byte) (int, error) {
 
 // sendBody sends a short prefix and data at once, and before the first bytes the header.
 func (e *exchange) sendBody(prefix, data []byte) (err error) {
+	e.keepAlive.mutex.Lock()
+	defer e.keepAlive.mutex.Unlock()
+	defer e.scheduleKeepAlive()
 	if !e.headerSent {
 		e.startCompression()
 		e.announceEndMarker()
@@ -256,6 +258,12 @@ func (e *exchange) sendEncoded(prefix, data []byte) error {
 		defer func() { e.slot.RecordWrite(e.sentBytes) }()
 	}
 	e.sendHeader()
+	byteCount, err := e.writeAndFlush(prefix, data)
+	e.sentBytes += int64(byteCount)
+	return err
+}
+
+func (e *exchange) writeAndFlush(prefix, data []byte) (byteCount int, err error) {
 	if deadline := time.Now().Add(writeStallTimeout); deadline.Before(e.writeDeadline) {
 		setWriteDeadline(e.writer, deadline)
 		defer setWriteDeadline(e.writer, e.writeDeadline)
@@ -263,9 +271,8 @@ func (e *exchange) sendEncoded(prefix, data []byte) error {
 	if len(prefix) > 0 {
 		_, _ = e.writer.Write(prefix) // The flush repeats an error.
 	}
-	byteCount, err := httpserver.WriteAndFlush(e.writer, e.request, data)
-	e.sentBytes += int64(len(prefix) + byteCount)
-	return e.convertWriteError(err)
+	byteCount, err = httpserver.WriteAndFlush(e.writer, e.request, data)
+	return len(prefix) + byteCount, e.convertWriteError(err)
 }
 
 func (e *exchange) flush() error {

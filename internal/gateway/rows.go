@@ -16,13 +16,15 @@ var rowsContentType = []string{"application/x-ndjson"}
 var endMarker = []byte(problemSeparator + `{"status":200}`)
 
 func serveRows(e *exchange) error {
-	if err := e.requireChunkedEncoding(); err != nil {
+	if err := cmp.Or(e.requireChunkedEncoding(), e.parseKeepAliveHeader()); err != nil {
 		return err
 	}
+	defer e.stopKeepAlive()
 	e.needsEndMarker = e.request.Header.Get(endMarkerHeader) == "true"
 	if err := e.serveKeyRange(e.streamRows); err != nil || !e.headerSent || !e.needsEndMarker {
 		return err
 	}
+	e.stopKeepAlive()
 	return e.sendBody(nil, endMarker)
 }
 

@@ -110,6 +110,7 @@ func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
 		if failure := convertError(err); slices.Contains(repeatableCodes, failure.Code) {
 			// Without a line feed, the answer still ends inside a row.
 			document := failure.encode()
+			e.stopKeepAlive()
 			_ = e.sendBody([]byte(problemSeparator), document[:len(document)-1]) // The abort follows in any case.
 		}
 	}

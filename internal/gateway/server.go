@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/rand"
 	"net/http"
 	"runtime"
 	"strings"
@@ -98,13 +97,7 @@ func (s *server) buildHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		newProblem(codeUnknownRoute, "unknown path %.200q: expected one of %s", request.URL.Path, strings.Join(patterns, ", ")).write(writer)
 	})
-	instance := []string{rand.Text()}
-	return s.limitRequests(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/healthz" || request.Header[endMarkerHeader] != nil {
-			writer.Header()[instanceHeader] = instance
-		}
-		mux.ServeHTTP(writer, request)
-	}))
+	return s.limitRequests(mux)
 }
 
 func listAllowedMethods(method string) string {

@@ -8,6 +8,6 @@
 
 **Fix.** At a scan's timeout, the client asks the gateway for `/healthz`, and keeps waiting while it answers. The gateway itself ends the query after `max_query_duration`. The first attempt still ends after 30 s without a row, because behind a load balancer another gateway may answer the check.
 
-**Cost.** Such a scan repeats its first 30 s. A gateway that hangs is left 30 s later in further attempts and within an answer. For load balancers, see [scan-hangs-behind-load-balancer.md](scan-hangs-behind-load-balancer.md).
+**Cost.** Such a scan repeats its first 30 s. A gateway that hangs is left 30 s later in further attempts. For silences between rows, see [scan-hangs-behind-load-balancer.md](scan-hangs-behind-load-balancer.md).
 
 **Test.** `TestSilentScanLastsWhileItsGatewayIsHealthy`.

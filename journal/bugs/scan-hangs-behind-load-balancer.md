@@ -1,13 +1,15 @@
-# A scan hung behind a load balancer
+# A silent scan hung, or was aborted, behind a load balancer
 
-**Found by** an independent tester (a model) of the fixes to the clients.
+**Found by** two independent testers (models) of the clients.
 
-**Symptom.** Behind HAProxy, `query --fields` waited until the proxy's timeout of 31 minutes if its gateway was paused within the answer, and without limit behind a balancer that has none.
+**Symptom.** Behind HAProxy, `query --fields` waited for 31 minutes if its gateway was paused within the answer. After a first fix, a rolling restart aborted a healthy scan that was silent for 330 s. A plain query of Parquet was also aborted after 30 s between two rows, if its first row had come quickly.
 
-**Cause.** A regression of the fix for long filters. The client waited while `/healthz` was answered, and another gateway answered it.
+**Cause.** The client judged a silence by `/healthz`, which any gateway may answer, and only if it had guessed that the query was a scan.
 
-**Fix.** A gateway names its process in `Chunksched-Instance`. The client stops after 100 consecutive checks, in about 30 s, that other processes have answered. The checks of any silence end after 30 minutes, the default of `max_query_duration`.
+**Failed attempt.** Each gateway named its process in a header, and the client stopped after 100 checks that others had answered. A balancer sends no check to a gateway that shuts down.
 
-**Cost.** A scan that is silent for over 330 s between two rows fails if the balancer sends no checks to its gateway, as while that shuts down. A silence above 30 minutes fails even with a higher `max_query_duration`. The client does not know the process before the header of a repeated attempt, or of a gateway of v0.4.0, so only the 30 minutes end such a hang.
+**Fix.** The evidence is in the answer itself. On request, the gateway interrupts each silence after the first row with a marker. The client ends an answer only if nothing arrives, and makes no health check between rows.
 
-**Test.** `TestSilentScanEndsIfOnlyOtherGatewaysAreHealthy`, `TestSilentScanLastsWhileItsGatewayAnswersSomeHealthChecks`, `TestHealthCheckNamesTheInstanceOfAScan`.
+**Cost.** A gateway of v0.4.0, or a proxy that buffers, delivers no markers, so a filter fails after 300 s between two rows, as with v0.4.0. Before the first row, a marker would fix the status at 200, so a repeated attempt still relies on `/healthz`, for up to 30 minutes.
+
+**Test.** `TestClientOutlastsASilenceBetweenRows`, `TestSilentAnswerHasKeepAliveMarkersOnlyOnRequest`, `TestKeepAliveMarkersAreRemovedAtAnyReadBoundary`, `TestSilentScanEndsIfOnlyOtherGatewaysAreHealthy`.
