@@ -46,7 +46,7 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 ## Still eased
 
 - `TestDownloadFromAPeerKeepsBothBudgets` kills the origin again, once both workers vote, and the workers once they have extended leases.
-- The shortened `f2-laggards` skips its bound as not enforced, and counts no parts. The open-loop speed rules are only logged under load. The simulator has no detours.
+- The open-loop speed rules are only logged under load. The simulator has detours only through schedulers.
 
 ## Unexplained failures
 
@@ -61,4 +61,3 @@ At a load average of about 275, three histories of one run had `stale_snapshot` 
 - On workers limited to 200 kB/s, a scan took 1.7 times as long as with v0.4.0 (one comparison).
 - Ended alerts return while no scheduler leads.
 - A forced fill might delete equal bytes that are held under lost version IDs. That did not repeat: the workers kept the file, and the chunk was served.
-- Chunks of floor 1 kept moving between sites under steady reads (seen once).
