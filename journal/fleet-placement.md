@@ -53,3 +53,16 @@ A correction starts 76 downloads at one instant. Each takes about 3 ms of CPU ti
 | a block cache in the worker | It would avoid the monitor thread here, and hardly at a volunteer's terabyte. |
 | timer slack for the monitor thread | It delays the takeover of a processor from a read that waits for the disk. |
 | no tree file for a tiny part | It saves one of three files, but only parts of kilobytes gain. |
+
+## Which queries of the peak fail
+
+`bench` ran `fleet-1000-peak`, cut to 100 s with all faults, and the same with 100,000 queries/s. The builds alternated on 32 cores that ran nothing else. The last column is the time for which the host withheld cores during a pair of runs of about 440 s.
+
+| build | failed of 7.2 million | failed of 12.3 million, at 100,000/s | withheld, core-seconds |
+| --- | --- | --- | --- |
+| v0.4.0 | 0; 373,754; 0 | 5.4; 3.2; 3.4 million | 1,006; 1,366; 774 |
+| 1d386a90 | 3,000,807; 514,901; 160 | 6.5; 4.4; 3.2 million | 2,872; 1,321; 485 |
+
+In all twelve histories, every failure is an `unsent` record: `bench` keeps at most 256 short queries in flight at each gateway, and drops one that waits too long for a connection. No gateway failed, refused or timed out a query that it had received, and no answer was wrong. A gateway's queue cannot keep growing under that limit, so its early refusal does not apply; the open-loop runs test that.
+
+The cause is thus a lack of CPU time on one machine. The worst run is the one in which the host withheld most. The newer build failed more in all three pairs at the peak, and three pairs with such noise cannot tell whether it needs more CPU time.

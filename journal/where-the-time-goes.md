@@ -41,3 +41,12 @@ Loads and repairs are within twice their limit. Corrections and the queries' tai
 | schedulers' cores | 0.97, 0.97, 1.02 | 1.18, 1.20, 1.21 |
 
 The fixes cost a correction about 30 ms, all before its last download. I did not isolate which fix does.
+
+## The cost of v0.5.0 in the simulator
+
+`chunksched sim` ran `three-sites` with seeds 1 to 3, cut to 40 minutes, with the partition at minute 20. No run had a violation or an avoidable failure.
+
+| build | rewrite p99, s | repair p99, s | amplification |
+| --- | --- | --- | --- |
+| v0.4.0 | 2.76; 2.90; 2.98 | 212; 215; 210 | 1.22; 1.18; 1.23 |
+| 1d386a90 | 2.79; 2.82; 3.12 | 213; 215; 210 | 1.22; 1.18; 1.23 |
