@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,11 +17,18 @@ import (
 
 func TestTokensAreCreatedOffline(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "cluster")
-	schedulers := []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
+	// No request to these addresses is ever answered.
+	var schedulers []string
+	for range 3 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		schedulers = append(schedulers, listener.Addr().String())
+	}
 	initArguments := []string{"init", "--dir", directory, "--schedulers", "first=" + strings.Join(schedulers, ","), "--gateway", "https://g.invalid"}
 	output, err := executeCommand(t, initArguments...)
 	require.NoError(t, err)
-	assert.Contains(t, output, "--peers first=a.invalid:1,scheduler-3=c.invalid:1")
+	assert.Contains(t, output, "--peers first="+schedulers[0]+",scheduler-3="+schedulers[2])
 	_, err = executeCommand(t, initArguments...)
 	require.ErrorContains(t, err, "is not empty")
 

@@ -39,7 +39,8 @@ without --data-dir needs it at every start.
 For a publisher or admin, write a directory with a certificate and a client.yaml,
 and print the path of that file.
 
-Both are signed with the CA in --dir, and contact no node, so their lifetime starts by this machine's clock.
+Both are signed with the CA in --dir, and need no running node. --ttl starts by the schedulers'
+clocks if most of them answer within 3 s, and otherwise by this machine's.
 
 With --uses, print an invitation, with which an operator starts that many workers, at most 10,000.
 It needs an administrator's credentials and a running cluster, and not the CA. Above about a
@@ -155,7 +156,11 @@ func createClientCredentials(command *cobra.Command, options tokenOptions, autho
 		return fmt.Errorf("directory %s is not empty: pass another as --output", directory)
 	}
 	authority.CertificateLifetime = options.lifetime
-	credentials, err := authority.Issue(options.identity)
+	issuedAt := time.Now()
+	if options.lifetime > 0 {
+		issuedAt = authority.FetchClusterTime(cluster.Schedulers)
+	}
+	credentials, err := authority.IssueAt(issuedAt, options.identity)
 	if err != nil {
 		return err
 	}

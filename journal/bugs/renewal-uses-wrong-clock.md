@@ -6,10 +6,10 @@
 
 **Cause.** Expiry used the median clock, and signing the local one.
 
-**Fix.** Joins, renewals and a scheduler's own certificate use the median. `init` and `token create` ask no scheduler for the time, and keep the local clock.
+**Fix.** Joins, renewals and a scheduler's own certificate use the median. `token create --ttl` reads the schedulers' clocks, for a token and for a client's credentials, and takes their median if a majority answers. `init` has no `--ttl`, and no scheduler runs yet.
 
-**Test.** `TestCertificatesAreIssuedByTheMedianClock`.
+**Tests.** `TestCertificatesAreIssuedByTheMedianClock`, `TestTokenCreatedWithASlowClockLastsItsLifetime`, `TestClusterTimeNeedsAMajorityOfSchedulers`.
 
-**Open.** `TestTokenCreatedWithASlowClockLastsItsLifetime` is expected to fail. `token create` is documented to contact no node, so that the CA can stay offline, and no other source of time exists there. Asking the schedulers would fix only the runs that reach two of them, and was not attempted. `init` has no `--ttl`, and no scheduler runs yet.
+**Cost.** The CA can still stay offline. The command then waits for up to 3 s, and uses the local clock, since no other source of time exists there.
 
 **Side effect.** The first clock polls are now faster. `TestFileOriginRefusesTheFirstReadOfARevokedName` counted them as polls of the revoked names, so it read too early and failed. It now counts only `FindRevoked` calls; its assertions are unchanged.

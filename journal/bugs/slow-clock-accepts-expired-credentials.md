@@ -10,6 +10,8 @@
 
 **Cost.** One TLS handshake with each scheduler address every 5 s, from each scheduler and origin.
 
-**What remains.** A server that has read fewer than two other clocks since its start uses its own. With two clocks, a slow local one looks the same as a fast peer, which must not lock clients out.
+**A tie.** With two clocks, a slow local one looks the same as a fast peer. The later one then decides expiry, but not the time of issue, if it is at most 48 hours ahead, which is the skew that certificates allow. So a fast peer, while the third scheduler has not been reached since the start, ends a `--ttl` early by its error. Credentials that renew on schedule have weeks left, and are not affected.
 
-**Tests.** `TestSchedulerWithASlowClockRefusesExpiredCredentials`, `TestHandshakeUsesTheMedianClock`, `TestOneWrongClockChangesNoLifetime`, `TestOnlySchedulersOfTheClusterSupplyOneClockEach`. `TestSlowClockWithoutAMajorityRefusesExpiredCredentials` is expected to fail.
+**What remains.** A server that has read no other clock, or only one that is over 48 hours ahead, uses its own. Its inputs are then those of a correct clock beside a fast peer, which could otherwise expire every credential. A stored or signed time as a lower bound has the same fault after a clock was ahead.
+
+**Tests.** `TestSchedulerWithASlowClockRefusesExpiredCredentials`, `TestHandshakeUsesTheMedianClock`, `TestOneWrongClockChangesNoLifetime`, `TestOnlySchedulersOfTheClusterSupplyOneClockEach`. `TestSlowClockWithoutAMajorityRefusesExpiredCredentials`, `TestTieOfClocksExpiresTokens`, `TestTieWithAFastPeerExpiresNoDefaultCredentials`. `TestVerySlowClockWithoutAMajorityRefusesExpiredCredentials` is expected to fail.

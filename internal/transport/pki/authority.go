@@ -68,11 +68,16 @@ func (a *Authority) Schedulers() []string { return a.schedulers }
 // clients that verify a host name, such as curl. A scheduler's credentials
 // include the CA key.
 func (a *Authority) Issue(identity Identity, hosts ...string) (*Credentials, error) {
+	return a.IssueAt(time.Now(), identity, hosts...)
+}
+
+// IssueAt is Issue with a lifetime that starts at issuedAt.
+func (a *Authority) IssueAt(issuedAt time.Time, identity Identity, hosts ...string) (*Credentials, error) {
 	key, err := generateKey()
 	if err != nil {
 		return nil, err
 	}
-	leaf, err := a.signIdentity(identity, &key.PublicKey, hosts, time.Now())
+	leaf, err := a.signIdentity(identity, &key.PublicKey, hosts, issuedAt)
 	if err != nil {
 		return nil, err
 	}

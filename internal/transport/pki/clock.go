@@ -16,6 +16,8 @@ import (
 const (
 	clockPollInterval = 5 * time.Second
 	clockPollTimeout  = 10 * time.Second
+	// clusterTimeTimeout delays a command on a machine that reaches no scheduler.
+	clusterTimeTimeout = 3 * time.Second
 )
 
 // clockHeader has the sender's wall clock in RFC 3339 with fractional seconds. An earlier release sends only Date.
@@ -57,15 +59,41 @@ func clampTime(value, earliest, latest time.Time) time.Time {
 func (m *medianClock) getTime() time.Time { return m.getTimeAt(time.Now()) }
 
 func (m *medianClock) getTimeAt(now time.Time) time.Time {
+	lower, upper := m.getMedians(now)
+	return clampTime(now, lower, upper)
+}
+
+// getExpiryTime is getTime, but resolves a tie for the later clock, so that credentials fail closed. It ignores
+// one that is over clockSkew ahead, which could also expire the credentials that renew on schedule.
+func (m *medianClock) getExpiryTime() time.Time {
+	now := time.Now()
+	lower, upper := m.getMedians(now)
+	median := clampTime(now, lower, upper)
+	if upper.Sub(median) > clockSkew {
+		return median
+	}
+	return upper
+}
+
+// getMedians returns the two middle readings of the samples and the local clock, which are equal for an odd count.
+func (m *medianClock) getMedians(now time.Time) (lower, upper time.Time) {
+	return findMedians(m.appendReadings(append(make([]time.Time, 0, 4), now), now))
+}
+
+// appendReadings appends the time nearest to now that each sample permits.
+func (m *medianClock) appendReadings(times []time.Time, now time.Time) []time.Time {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	times := append(make([]time.Time, 0, 4), now)
 	for _, sample := range m.samples {
 		age := now.Sub(sample.receivedAt)
 		times = append(times, clampTime(now, sample.earliest.Add(age), sample.latest.Add(age)))
 	}
+	return times
+}
+
+func findMedians(times []time.Time) (lower, upper time.Time) {
 	slices.SortFunc(times, time.Time.Compare)
-	return clampTime(now, times[(len(times)-1)/2], times[len(times)/2])
+	return times[(len(times)-1)/2], times[len(times)/2]
 }
 
 // ConvertToMedianClock returns the reading of the schedulers' median clock at localTime.
@@ -97,6 +125,23 @@ func (c *Credentials) PollClocks(ctx context.Context, getAddresses func() []stri
 			return
 		}
 	}
+}
+
+// FetchClusterTime returns the time by which the schedulers at addresses judge expiry.
+// It is the local time unless a majority of them answers within clusterTimeTimeout.
+func (a *Authority) FetchClusterTime(addresses []string) time.Time {
+	ctx, cancel := context.WithTimeout(context.Background(), clusterTimeTimeout)
+	defer cancel()
+	anonymous := &Credentials{ca: a.certificate}
+	anonymous.sampleClocks(ctx, addresses)
+	now := time.Now()
+	times := anonymous.clock.appendReadings(nil, now)
+	if 2*len(times) <= len(addresses) {
+		return now
+	}
+	// The local clock only resolves a tie.
+	lower, upper := findMedians(times)
+	return clampTime(now, lower, upper)
 }
 
 // sampleClocks reads the Date header, which every release sends, even while it is not ready.

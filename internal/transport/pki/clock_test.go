@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -112,7 +111,6 @@ func TestOnlySchedulersOfTheClusterSupplyOneClockEach(t *testing.T) {
 }
 
 func TestSlowClockWithoutAMajorityRefusesExpiredCredentials(t *testing.T) {
-	testenv.ExpectFailure(t, "the expired credentials are accepted")
 	authority := newTestAuthority(t, time.Hour)
 	server, admin := newSchedulerWithPeers(t, authority, 2*time.Hour), issueCredentials(t, authority, adminIdentity)
 	assert.Equal(t, http.StatusUnauthorized, getStatusCode(server, admin), "the expired credentials are accepted")
@@ -158,6 +156,5 @@ func TestTokenThatOutlastsTheClockErrorIsAccepted(t *testing.T) {
 }
 
 func TestTokenCreatedWithASlowClockLastsItsLifetime(t *testing.T) {
-	testenv.ExpectFailure(t, "expired at")
 	assert.NoError(t, joinWithTokenOfSlowClock(t, time.Hour))
 }

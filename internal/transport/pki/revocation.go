@@ -107,7 +107,7 @@ func (s *requestSet) add(request *activeRequest, clock *medianClock) {
 	}
 	s.requests[request] = struct{}{}
 	if request.identity.Role.isClient() {
-		s.scheduleExpiry(request, clock.getTime())
+		s.scheduleExpiry(request, clock.getExpiryTime())
 	}
 }
 

@@ -65,7 +65,7 @@ type identityService struct {
 }
 
 func (s identityService) Join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
-	token, err := s.credentials.authority.verifyTokenAt(request.Token, s.credentials.clock.getTime())
+	token, err := s.credentials.authority.verifyTokenAt(request.Token, s.credentials.clock.getExpiryTime())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err.Error())
 	}

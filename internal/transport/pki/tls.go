@@ -136,7 +136,7 @@ func (c *Credentials) checkPeer(leaf *x509.Certificate, roles []Role) (Identity,
 	case len(roles) > 0 && !slices.Contains(roles, identity.Role):
 		return Identity{}, fmt.Errorf("%s does not have the required role %s", identity, formatRoles(roles))
 	}
-	if err := cmp.Or(c.CheckRevocation(identity), checkClientLifetime(identity, leaf, c.clock.getTime())); err != nil {
+	if err := cmp.Or(c.CheckRevocation(identity), checkClientLifetime(identity, leaf, c.clock.getExpiryTime())); err != nil {
 		return Identity{}, err
 	}
 	return identity, nil

@@ -43,8 +43,8 @@ type Token struct {
 }
 
 // CreateToken returns a one-line secret with which the identity can join, any
-// number of times, for the lifetime. A lifetime of zero has no expiry. If
-// schedulers are given, they replace the authority's addresses.
+// number of times, for the lifetime, which starts at FetchClusterTime. A lifetime of zero
+// has no expiry. If schedulers are given, they replace the authority's addresses.
 func (a *Authority) CreateToken(identity Identity, lifetime time.Duration, schedulers ...string) (string, error) {
 	if len(schedulers) == 0 {
 		schedulers = a.schedulers
@@ -62,7 +62,7 @@ func (a *Authority) CreateToken(identity Identity, lifetime time.Duration, sched
 	if lifetime < 0 {
 		return "", fmt.Errorf("token lifetime %s is negative", lifetime)
 	} else if lifetime > 0 {
-		message.ExpiresAtUnixSeconds = time.Now().Add(lifetime).Unix() + 1
+		message.ExpiresAtUnixSeconds = a.FetchClusterTime(schedulers).Add(lifetime).Unix() + 1
 	}
 	return a.signToken(message)
 }

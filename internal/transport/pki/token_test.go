@@ -1,6 +1,7 @@
 package pki_test
 
 import (
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -46,8 +47,10 @@ func TestTokenSignatureCoversIdentity(t *testing.T) {
 }
 
 func TestTokenExpires(t *testing.T) {
+	otherServer := httptest.NewServer(nil)
+	defer otherServer.Close()
 	synctest.Test(t, func(t *testing.T) {
-		authority := pkitest.New(t, undialedAddress).Authority
+		authority := pkitest.New(t, otherServer.Listener.Addr().String()).Authority
 		text, err := authority.CreateToken(pkitest.NewIdentity(pki.RoleWorker, "w1"), time.Hour)
 		require.NoError(t, err)
 		time.Sleep(time.Hour)
