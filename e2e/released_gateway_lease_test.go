@@ -5,13 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // See journal/bugs/old-gateway-has-no-lease.md.
 func TestReleasedGatewayHasALease(t *testing.T) {
-	testenv.ExpectFailure(t, "answers without a lease")
 	const graceWindow = 3 * time.Second
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "3", "--gateways", "1", "--set", "heartbeat_interval=300ms", "--set", "grace_window="+graceWindow.String())
@@ -27,5 +24,10 @@ func TestReleasedGatewayHasALease(t *testing.T) {
 	}
 	time.Sleep(2 * graceWindow)
 	_, _, err := fetchRows(gateway, 10)
-	require.Error(t, err, "the gateway answers without a lease")
+	require.ErrorContains(t, err, "stale_snapshot", "the gateway answers without a lease")
+
+	for _, scheduler := range dev.listNodes("scheduler") {
+		w.startNode(&scheduler)
+	}
+	waitUntil(t, "the gateway answers again", func() bool { _, _, err := fetchRows(gateway, 10); return err == nil })
 }

@@ -134,8 +134,9 @@ func (c *checker) isUnavoidable(r read, fromKey, toKey int) bool {
 // isUnavoidableWithAHolder is isUnavoidable for a read whose chunks are known to have intact holders.
 func (c *checker) isUnavoidableWithAHolder(r read) bool {
 	if r.Failure == "stale_snapshot" {
-		// Workers of v0.3.0 refuse a replaced version to a stale gateway of that release.
-		isRefusedByWorkers := r.IsReleased && r.IsStale && c.mayReadReplacedVersion(r)
+		// Workers of v0.3.0 refuse a replaced version to a stale gateway of that release, and upgraded ones every version.
+		hasUpgradedWorker := slices.ContainsFunc(c.Faults, func(f fault) bool { return f.upgradesWorker() && f.Start < r.End })
+		isRefusedByWorkers := r.IsReleased && r.IsStale && (hasUpgradedWorker || c.mayReadReplacedVersion(r))
 		return (!r.AllowStale || isRefusedByWorkers) && c.mayHaveLostLease(r)
 	}
 	return slices.ContainsFunc(c.Faults, func(f fault) bool {

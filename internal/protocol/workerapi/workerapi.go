@@ -47,6 +47,10 @@ const (
 // that is short of memory may abort it.
 const MinPreemptedStall = 2 * time.Second
 
+// StaleGatewayField marks the reads of a gateway of v0.3.0 whose snapshot is not known to have been the newest
+// within grace_window. That release has no lease, so the worker enforces it with StatusStaleGateway.
+const StaleGatewayField = "Chunksched-Refuse-Replaced"
+
 // Error statuses. The caller tries another replica after each.
 const (
 	StatusNotHeld    = http.StatusNotFound
@@ -54,6 +58,8 @@ const (
 	StatusOverloaded = http.StatusTooManyRequests
 	StatusCorrupt    = http.StatusInternalServerError
 	StatusNoEngine   = http.StatusNotImplemented
+	// StatusStaleGateway makes a gateway of v0.3.0 answer stale_snapshot.
+	StatusStaleGateway = http.StatusGone
 )
 
 // GetVersionPath returns the path of a version's bytes.
