@@ -2,7 +2,9 @@ package origin
 
 import (
 	"context"
+	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -25,6 +27,45 @@ func newMovedOrigin(formerText, currentText string, config SetConfig) (configure
 	}
 	current, err := newOrigin(currentText, config)
 	return configuredOrigin{former, movedBackend{former, current}}, err
+}
+
+// followChainedMoves turns A=B into A=C if B=C is configured too.
+func (s *Set) followChainedMoves() error {
+	resolved := slices.Clone(s.origins)
+	for index, origin := range s.origins {
+		moved, isMoved := origin.backend.(movedBackend)
+		if !isMoved {
+			continue
+		}
+		if prefix := s.findFinalPrefix(moved); prefix != moved.current.prefix {
+			current, err := newBackend(prefix, s.config)
+			if err != nil {
+				return fmt.Errorf("invalid origin %q: %w", prefix, err)
+			}
+			resolved[index].backend = movedBackend{moved.former, configuredOrigin{prefix, current}}
+		}
+	}
+	s.origins = resolved
+	return nil
+}
+
+// findFinalPrefix follows the moves of first's destination up to a prefix that is listed as an origin, or has not moved.
+// Moves that form a cycle are not followed.
+func (s *Set) findFinalPrefix(first movedBackend) location {
+	prefix := first.current.prefix
+	for range s.origins {
+		isListed := slices.ContainsFunc(s.origins, func(origin configuredOrigin) bool { return origin.prefix == prefix && !isMovedBackend(origin.backend) })
+		next, isMoved := s.findLongestPrefix(prefix.join("")).backend.(movedBackend)
+		switch {
+		case isListed || !isMoved:
+			return prefix
+		case prefix.key == next.former.key:
+			prefix = next.current.prefix
+		default:
+			prefix = next.relocate(prefix)
+		}
+	}
+	return first.current.prefix
 }
 
 // isRelocated reports whether reads of objectURL go to a moved prefix's current location.

@@ -64,7 +64,7 @@ func NewSet(config SetConfig) (*Set, error) {
 		}
 		set.origins = append(set.origins, origin)
 	}
-	return set, nil
+	return set, set.followChainedMoves()
 }
 
 func newOrigin(text string, config SetConfig) (origin configuredOrigin, err error) {
