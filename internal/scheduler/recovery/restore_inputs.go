@@ -54,17 +54,53 @@ func listSpareBytes(view driver.View, restored []catalog.Version) (spareBytes []
 	}
 	getUsableBytes := newSpaceRounder(sizes, floor)
 	byOperator, largestBlockSizes := map[string]int64{}, map[string]uint32{}
+	spaces := map[string][]workerSpace{}
 	for worker := range view.State.Workers() {
 		if worker.IsMember() {
 			byteCount := max(int64(restorableFill*float64(worker.Spec().GetCapacity()))-worker.Usage().Charges[placement.Listed], 0)
 			byOperator[worker.Operator()] += getUsableBytes(worker.Spec(), byteCount)
+			spaces[worker.Operator()] = append(spaces[worker.Operator()], workerSpace{worker.Spec(), byteCount})
 			largestBlockSizes[worker.Operator()] = max(largestBlockSizes[worker.Operator()], worker.Spec().GetBlockSize())
 		}
 	}
+	canFit := hasSlotsForCopies(sizes, floor, spaces)
 	for operator, byteCount := range byOperator {
+		if !canFit {
+			byteCount = 0
+		}
 		spareBytes, blockSizes = append(spareBytes, byteCount), append(blockSizes, largestBlockSizes[operator])
 	}
 	return spareBytes, blockSizes
+}
+
+type workerSpace struct {
+	spec      *pb.WorkerSpec
+	byteCount int64
+}
+
+// hasSlotsForCopies reports whether the operators' spaces have room for floor copies of all chunks of at least each size,
+// if those had that size. Otherwise no placement exists, whatever the sum of the spaces. sizes must be sorted.
+func hasSlotsForCopies(sizes []int64, floor int, spaces map[string][]workerSpace) bool {
+	// Sizes within 1% of a tested one are skipped, which bounds the passes over the fleet.
+	var testedSize int64
+	for index, size := range sizes {
+		if size <= testedSize+testedSize/100 {
+			continue
+		}
+		testedSize = size
+		chunkCount, slotCount := int64(len(sizes)-index), int64(0)
+		for _, workers := range spaces {
+			var operatorSlots int64
+			for _, worker := range workers {
+				operatorSlots += worker.byteCount / nodeprotocol.GetCopyCharge(worker.spec, size)
+			}
+			slotCount += min(operatorSlots, chunkCount)
+		}
+		if slotCount < int64(floor)*chunkCount {
+			return false
+		}
+	}
+	return true
 }
 
 // newSpaceRounder returns a function that gives how much of a worker's byteCount the chunks of these sizes can use. A
