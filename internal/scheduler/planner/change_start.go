@@ -147,7 +147,7 @@ func (t *changeTracker) findStartBlocker(current *changeTask) string {
 			return reason
 		}
 	}
-	if t.Now < current.restartAt && t.getSpaceAfterChange(change) <= current.spaceAtSuspension && current.waitingReason != "" {
+	if t.isInBackoff(current) && current.waitingReason != "" {
 		return current.waitingReason
 	}
 	if len(change.Adds()) > 1 && !t.canSpreadOverOperators(change, nil) {

@@ -57,10 +57,12 @@ type changeTask struct {
 	// noSpaceSince is when it first lacked disk space that it could get, or zero.
 	noSpaceSince time.Duration
 	// After backoffCount suspensions for lack of space, it does not start again before
-	// restartAt, unless getSpaceAfterChange exceeds spaceAtSuspension.
-	backoffCount      int
-	restartAt         time.Duration
-	spaceAtSuspension int64
+	// restartAt, unless getSpaceAfterChange exceeds spaceAtSuspension, or the fleet's
+	// UsableCapacity exceeds usableAtSuspension.
+	backoffCount       int
+	restartAt          time.Duration
+	spaceAtSuspension  int64
+	usableAtSuspension int64
 	// hasLostCapacity means that it was suspended because it no longer fitted in the fleet.
 	hasLostCapacity bool
 	// proposedIn is the last step with an operation on the change.

@@ -84,9 +84,14 @@ func (t *changeTracker) resolveStarvation(current *changeTask, r *request) {
 func (t *changeTracker) suspendWithBackoff(current *changeTask, reason string) {
 	const maxDoublings = 3
 	current.restartAt = t.Now + 3*t.State.Retention()<<min(current.backoffCount, maxDoublings)
-	current.spaceAtSuspension = t.getSpaceAfterChange(current.change)
+	current.spaceAtSuspension, current.usableAtSuspension = t.getSpaceAfterChange(current.change), t.fleet.UsableCapacity
 	current.backoffCount++
 	t.suspendChange(current, reason)
+}
+
+// isInBackoff is false once the change has more space than at its suspension, also from a member that was not usable then.
+func (t *changeTracker) isInBackoff(current *changeTask) bool {
+	return t.Now < current.restartAt && t.getSpaceAfterChange(current.change) <= current.spaceAtSuspension && t.fleet.UsableCapacity <= current.usableAtSuspension
 }
 
 // endBackoffs follows the end of a pause of deletions, which may have caused the lack of space.

@@ -52,6 +52,8 @@ type Fleet struct {
 
 	// Sums over the members.
 	Capacity, ActiveBytes, FreeBytes, budget int64
+	// UsableCapacity sums the capacities of Usable.
+	UsableCapacity int64
 	// queryCapacity sums the declared values; defaultedCount members declare none.
 	queryCapacity  float64
 	defaultedCount int
@@ -257,6 +259,9 @@ func (f *Fleet) accumulate(entry *IndexEntry, sign int64) {
 	}
 	f.BlockSizes.memberCounts[entry.blockSize] += sign
 	f.Capacity += sign * entry.Capacity
+	if entry.isUsable {
+		f.UsableCapacity += sign * entry.Capacity
+	}
 	f.ActiveBytes += sign * entry.ActiveBytes
 	f.FreeBytes += sign * entry.FreeBytes
 	f.budget += sign * int64(entry.Budget)
