@@ -159,7 +159,8 @@ cluster lists such a chunk in status, and its reads fail unless a worker has a c
 			}
 			if response, err = restoreBackup(ctx, file, *isForced); err == nil && flags.wait {
 				if status, _ := call.client.GetStatus(ctx); status.GetServesLostHistory() {
-					progress.update("waiting until the gateways serve the backup: start a worker, and stop each gateway of a replaced cluster or empty its data directory")
+					progress.update("waiting until the gateways serve the backup: start a worker, and stop each gateway of a replaced cluster or empty its data directory; " +
+						"'chunksched status' names the downloads that remain")
 				}
 				err = call.client.WaitForRestoredCluster(ctx)
 			}

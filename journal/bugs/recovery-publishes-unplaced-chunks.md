@@ -20,7 +20,7 @@ A chunk that was visible up to the recovery is not awaited. Its reads fail eithe
 
 ## What remains, and why
 
-If such a chunk cannot be downloaded, it is published as unavailable: at once if its object is missing or no disk has space, and otherwise after a quarter of `grace_window`, which a fill counts from the last progress.
+A chunk whose object is missing is published as unavailable at once, and one for which no worker has space after a quarter of `grace_window`: that space comes only a retention after the first snapshot. A fill [waits for every other](fill-ends-its-wait-by-a-guess.md). A recovery without a loss publishes a decided change after a quarter of `grace_window`, because it cannot renew leases: another gateway may have shown that change, so a renewed one would serve replaced rows without a bound.
 
 Two questions are separate: whether such a chunk must ever be listed, which has a proof, and when, which is a trade-off.
 
@@ -33,7 +33,7 @@ Two questions are separate: whether such a chunk must ever be listed, which has 
 | not come | one lost chunk ends every lease, and all queries of all datasets |
 | list the correction without a holder | its reads fail explicitly, as after the crash of all replicas of any visible chunk |
 
-The last is the state of the first history without any recovery. Archiving the publication before its announcement only moves that last message. Asking the gateways would settle it only if all answered, and the one that showed the correction may have crashed. A fill has no former version to show.
+The last is the state of the first history without any recovery. Archiving the publication before its announcement only moves that last message. Asking the gateways would settle it only if all answered, and the one that showed the correction may have crashed.
 
 **When.** Any deadline before the end of the leases is safe. A longer wait helps only if the object returns or its download ends within it, and then replaces errors by the former rows for that time. It also stops all changes and gateway starts, and leaves less of each lease for the outage before the recovery, whose length no scheduler knows. A quarter of `grace_window` is a choice between those costs, not a bound. With the default settings, it leaves the leases three quarters.
 

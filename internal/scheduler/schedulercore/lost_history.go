@@ -184,7 +184,7 @@ func (l *leader) findLostHistory(now time.Duration) string {
 		}
 		return "an epoch above those of the nodes"
 	}
-	if (l.state.Catalog().IsEpochFromBackup() || len(l.getRoster()) == 0) && len(l.workers.byName) == 0 && !l.recovery.hasMajority {
+	if (l.state.Catalog().IsRecoveringFromLoss() || len(l.getRoster()) == 0) && len(l.workers.byName) == 0 && !l.recovery.hasMajority {
 		return "a worker; to continue without any, run 'chunksched recover'"
 	}
 	return ""

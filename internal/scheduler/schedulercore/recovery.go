@@ -15,7 +15,7 @@ import (
 )
 
 // This file decides when a recovery publishes its first snapshot. The workers' inventories
-// rebuild the replica records meanwhile. Only the wait for a majority has no timeout.
+// rebuild the replica records meanwhile. The waits for a majority, and for first copies after an accepted loss, have no timeout.
 
 // minReplicasPerCycle is far below the inventory entries that a cycle can record.
 const minReplicasPerCycle = 1500

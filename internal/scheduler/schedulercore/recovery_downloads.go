@@ -20,11 +20,6 @@ type recoveryDownloads struct {
 	startedAt         time.Duration
 	// versions lack their floor. unplanned holds those that the planner has not been given.
 	versions, unplanned []placement.Version
-	// remainingBytes is their sum at the last step. It last fell at progressAt.
-	remainingBytes int64
-	progressAt     time.Duration
-	// assignedAt is the last time at which one of versions had a download.
-	assignedAt time.Duration
 }
 
 func (d *recoveryDownloads) takeUnplanned() (versions []placement.Version) {
@@ -64,46 +59,49 @@ func (l *leader) mustPreserveLeases() bool {
 	return !l.state.Catalog().IsRecoveringFromLoss() || l.recovery.downloads.hasServingGateway
 }
 
-// getDownloadTimeout applies after an accepted loss.
-func (l *leader) getDownloadTimeout() time.Duration {
-	return max(l.settings.GraceWindow/4, l.settings.WitnessLease())
+func getFreeBytes(worker placement.Worker) int64 {
+	return worker.Spec().GetCapacity() - worker.GetOccupiedBytes()
+}
+
+// findEmptiestWorker returns the member with the most free bytes, connected or not. It is zero if there is none.
+func (l *leader) findEmptiestWorker() (emptiest placement.Worker) {
+	for worker := range l.state.Workers() {
+		if worker.IsMember() && (emptiest.IsZero() || getFreeBytes(worker) > getFreeBytes(emptiest)) {
+			emptiest = worker
+		}
+	}
+	return emptiest
 }
 
 // findAwaitedDownloads follows the last inventory. It returns what the first snapshot waits for, or "".
 func (l *leader) findAwaitedDownloads(step *planner.Step) string {
-	d, now := &l.recovery.downloads, step.Now
+	d := &l.recovery.downloads
 	if !d.isStarted {
-		d.isStarted, d.versions, d.startedAt, d.progressAt, d.assignedAt = true, l.listUnplacedVersions(), now, now, now
+		d.isStarted, d.versions, d.startedAt = true, l.listUnplacedVersions(), step.Now
 		d.unplanned = slices.Clone(d.versions)
 	}
 	deadline := l.recovery.majorityAt + l.settings.GraceWindow/4
 	if !l.mustPreserveLeases() {
-		deadline = d.startedAt + l.getDownloadTimeout()
+		deadline = d.startedAt + max(l.settings.GraceWindow/4, l.settings.WitnessLease())
+	}
+	// After an accepted loss, the wait for a first copy has no deadline, and canRenewFormerLease covers it.
+	// It would not end on full disks, which free space only a retention after the first snapshot.
+	emptiest := l.findEmptiestWorker()
+	awaitsFirstCopy := func(version placement.Version) bool {
+		canFit := emptiest.IsZero() || getFreeBytes(emptiest) >= emptiest.GetCharge(version) || version.HasReplica(isAssignedReplica)
+		return l.state.Catalog().IsRecoveringFromLoss() && !version.HasReplica(isRoutedReplica) && canFit
 	}
 	d.versions = slices.DeleteFunc(d.versions, func(version placement.Version) bool {
 		return version.Phase() != catalog.Visible || version.GetWhole().Object() == catalog.ObjectWrong && !version.HasReplica(isReadableReplica) ||
-			hasRoutedFloor(version) || now >= deadline && version.HasReplica(isRoutedReplica)
+			hasRoutedFloor(version) || step.Now >= deadline && !awaitsFirstCopy(version)
 	})
-	var remainingBytes int64
-	for _, version := range d.versions {
-		if remainingBytes += l.planner.GetRemainingBytes(version); version.HasReplica(isAssignedReplica) {
-			d.assignedAt = now
-		}
-	}
-	if remainingBytes < d.remainingBytes {
-		d.progressAt = now
-	}
-	d.remainingBytes = remainingBytes
-	if l.state.Catalog().IsRecoveringFromLoss() {
-		// Only chunks without a copy remain after the first deadline. canRenewFormerLease covers this wait.
-		deadline = d.progressAt + l.getDownloadTimeout()
-	}
-	// Space becomes free only a retention after the first snapshot, so a download that no worker can take is not awaited.
-	if d.isWaived || now >= min(deadline, d.assignedAt+l.settings.SilenceTimeout()+2*l.settings.Cycle) {
+	// An administrator who continues without any worker has waived the downloads too.
+	if d.isWaived || l.recovery.isWaived && len(l.workers.byName) == 0 {
 		d.versions = nil
 	}
 	if len(d.versions) == 0 {
 		return ""
 	}
-	return "the download of " + english.Plural(len(d.versions), "chunk", "") + "; to publish the others at once, run 'chunksched recover'"
+	return "the download of " + english.Plural(len(d.versions), "chunk", "") +
+		", which needs running workers, the origin, and no pause of downloads; to publish at once, although reads of a chunk without a copy then fail, run 'chunksched recover'"
 }

@@ -82,6 +82,9 @@ func TestFillWaitsForDownloadsWhileTheyProgress(t *testing.T) {
 		require.True(t, h.machine.State().IsRestoring())
 	}
 	h.runFor(timeout)
+	require.True(t, h.machine.State().IsRestoring(), "the chunk is visible without a copy")
+	h.workers[0].findings.Complete = []uint64{1}
+	h.runFor(5 * time.Second)
 	assert.False(t, h.machine.State().IsRestoring())
 }
 
