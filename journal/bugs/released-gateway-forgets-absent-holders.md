@@ -14,3 +14,5 @@ The schedulers could change only what they send. None of these was built:
 | delay the first snapshot until every version has a holder | One lost worker would stop all corrections. |
 | list every absent worker for each version without a holder | With a site of 600 workers absent, that is 600 replicas for each such chunk, in a second kind of snapshot with its own checksums. |
 | list the holders that upgraded gateways remember | It needs such a gateway, and puts copies in the snapshot that no worker has reported. |
+
+Upgraded workers now [enforce that gateway's lease](old-gateway-has-no-lease.md), which does not help here: the gateway is fresh, and sends no read that a node could answer or refuse.
