@@ -64,3 +64,32 @@ func TestRecoveryWaitsForADecidedCorrectionThatIsNotAssigned(t *testing.T) {
 	h.runFor(h.machine.State().Settings().GraceWindow / 4)
 	assert.False(t, h.machine.State().IsRestoring())
 }
+
+func TestFillEndsAtTheDeadlineIfNoWorkerHasSpace(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunk(3, nil)
+	h.completeChunk()
+	h.acceptLoss()
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+		h.workers[index].capacity = h.getVersion().Size() - 1
+	}
+	h.runFor(time.Minute)
+	require.True(t, h.machine.State().IsRestoring(), "a worker with space may still start")
+	h.runFor(h.machine.State().Settings().GraceWindow / 4)
+	assert.False(t, h.machine.State().IsRestoring())
+}
+
+func TestFillDownloadsThePartsOfASplitChunk(t *testing.T) {
+	h, partIDs := startRecoveryOfSplitChunk(t)
+	h.acceptLoss()
+	h.finishRecovery()
+	h.runFor(h.machine.State().Settings().GraceWindow)
+	require.True(t, h.machine.State().IsRestoring())
+	h.changeSettings(map[string]string{"pause_downloads": "false"})
+	for _, worker := range h.workers {
+		worker.findings.Complete = partIDs
+	}
+	h.runFor(time.Minute)
+	assert.False(t, h.machine.State().IsRestoring(), h.getStatus().GetRestoreWaitingReason())
+}

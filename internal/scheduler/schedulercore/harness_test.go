@@ -74,6 +74,8 @@ type scriptedWorker struct {
 	position                               *pb.CatalogPosition
 	challenge                              uint64
 	leaseExpiresAt, extendedLeaseExpiresAt time.Duration
+	// capacity replaces the default unless it is zero.
+	capacity int64
 	// findings are added to each report.
 	findings pb.WorkerReport
 	// tunnels is that of its reports.
@@ -279,7 +281,7 @@ func (h *harness) sendDueReports() {
 			report := &pb.WorkerReport{
 				Tunnels: worker.tunnels,
 				Session: worker.session, Incarnation: worker.incarnation, Sequence: worker.sequence, Applied: worker.applied,
-				Unknown: worker.unknown, Spec: &pb.WorkerSpec{Address: worker.name + ":1", Capacity: 1000, DownloadBudget: 100},
+				Unknown: worker.unknown, Spec: &pb.WorkerSpec{Address: worker.name + ":1", Capacity: cmp.Or(worker.capacity, 1000), DownloadBudget: 100},
 			}
 			report.Spec.FeatureLevel = nodeprotocol.FeatureLevel
 			if !worker.isLastRelease {
