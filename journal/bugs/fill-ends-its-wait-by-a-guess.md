@@ -10,4 +10,4 @@
 
 **Cost.** A fill with paused downloads or without its origin needs `recover`. One onto full disks first waits for a quarter of `grace_window`. After a reboot in a fill no lease is renewed, because the former epoch may have published, so queries fail if the downloads outlast `grace_window`. A floor that no worker can complete delays the first snapshot by a quarter of `grace_window`.
 
-**Tests.** `TestRebootDuringAFillWaitsForWorkersAndTheirCopies`, `TestOneWaiverEndsAFillWithoutAnyWorker`, `TestFillWaitsForAFirstCopyThatIsNotAssigned`, `TestRecoveryWaitsForADecidedCorrectionThatIsNotAssigned`. `TestFillWaitsForDownloadsWhileTheyProgress` required the publication of a stalled chunk, and now forbids it.
+**Tests.** `TestRebootDuringAFillWaitsForWorkersAndTheirCopies`, `TestOneWaiverEndsAFillWithoutAnyWorker`, `TestFillWaitsForAFirstCopyThatIsNotAssigned`, `TestRecoveryWaitsForADecidedCorrectionThatIsNotAssigned`, `TestFillEndsAtTheDeadlineIfNoWorkerHasSpace`, `TestFillDownloadsThePartsOfASplitChunk`. `TestFillWaitsForDownloadsWhileTheyProgress` required the publication of a stalled chunk, and now forbids it.

@@ -6,8 +6,8 @@
 
 **Cause.** The choice between one change and steps counted a gap that holds the largest chunk as that many bytes, also if only smaller chunks remained for it.
 
-**Fix.** The restore also counts copies: for each size, the gaps must hold the floor of all chunks of at least that size. Otherwise it takes steps. Every placement meets that condition, so it splits no change that fits. It is not sufficient: an exact answer is bin packing, and depends on the planner's order.
+**Fix.** The restore also divides the gaps into slots of each chunk's size. There must be enough for the floor of all chunks, each counted by the slots that it fills. Otherwise it takes steps. Every placement meets that condition, so it splits no change that fits. It is not sufficient: an exact answer is bin packing, and depends on the planner's order.
 
 **Cost.** One pass over the workers for each distinct size, of which those within 1% count as one.
 
-**Tests.** `TestRestoreCountsTheCopiesThatFitInEachGap`.
+**Tests.** `TestRestoreCountsTheCopiesThatFitInEachGap`, `TestRestoreOfTwoChunkSizesTakesStepsIfTheGapsHoldTooFewCopies`.

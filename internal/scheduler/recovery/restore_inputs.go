@@ -78,25 +78,42 @@ type workerSpace struct {
 	byteCount int64
 }
 
-// hasSlotsForCopies reports whether the operators' spaces have room for floor copies of all chunks of at least each size,
-// if those had that size. Otherwise no placement exists, whatever the sum of the spaces. sizes must be sorted.
+// hasSlotsForCopies divides the operators' spaces into slots of each chunk's size in turn. A chunk occupies at least as many slots
+// as it fills, so no placement exists if floor copies of all need more, whatever the sum of the spaces. sizes must be sorted.
 func hasSlotsForCopies(sizes []int64, floor int, spaces map[string][]workerSpace) bool {
-	// Sizes within 1% of a tested one are skipped, which bounds the passes over the fleet.
-	var testedSize int64
-	for index, size := range sizes {
-		if size <= testedSize+testedSize/100 {
-			continue
+	// Sizes are rounded down by up to 1%, which bounds the passes over the fleet.
+	type sizeClass struct{ size, chunkCount int64 }
+	var classes []sizeClass
+	for _, size := range sizes {
+		if last := len(classes) - 1; last >= 0 && size <= classes[last].size+classes[last].size/100 {
+			classes[last].chunkCount++
+		} else if size > 0 {
+			classes = append(classes, sizeClass{size, 1})
 		}
-		testedSize = size
-		chunkCount, slotCount := int64(len(sizes)-index), int64(0)
+	}
+	// The smallest block size gives the lowest charges.
+	var spec *pb.WorkerSpec
+	for _, workers := range spaces {
+		for _, worker := range workers {
+			if spec == nil || worker.spec.GetBlockSize() < spec.GetBlockSize() {
+				spec = worker.spec
+			}
+		}
+	}
+	for index, slot := range classes {
+		var slotsPerCopy, slotCount int64
+		slotBytes := nodeprotocol.GetCopyCharge(spec, slot.size)
+		for _, class := range classes[index:] {
+			slotsPerCopy += nodeprotocol.GetCopyCharge(spec, class.size) / slotBytes * class.chunkCount
+		}
 		for _, workers := range spaces {
 			var operatorSlots int64
 			for _, worker := range workers {
-				operatorSlots += worker.byteCount / nodeprotocol.GetCopyCharge(worker.spec, size)
+				operatorSlots += worker.byteCount / slotBytes
 			}
-			slotCount += min(operatorSlots, chunkCount)
+			slotCount += min(operatorSlots, slotsPerCopy)
 		}
-		if slotCount < int64(floor)*chunkCount {
+		if slotCount < int64(floor)*slotsPerCopy {
 			return false
 		}
 	}

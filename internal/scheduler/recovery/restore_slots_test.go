@@ -22,5 +22,8 @@ func TestRestoreCountsTheCopiesThatFitInEachGap(t *testing.T) {
 	assert.True(t, hasSlotsForCopies(sizes, 3, buildSpaces(15, 3, 188)))
 	assert.False(t, hasSlotsForCopies(sizes, 3, buildSpaces(40, 40, 174)), "no gap holds the largest chunk")
 	assert.False(t, hasSlotsForCopies(append([]int64{0, 1}, sizes...), 3, buildSpaces(14, 14, 188)), "a small chunk adds no slot for the others")
+	sizes = []int64{70, 70, 70, 70, 175, 175}
+	assert.False(t, hasSlotsForCopies(sizes, 3, buildSpaces(11, 11, 188)), "each gap holds one large copy or two small ones")
+	assert.True(t, hasSlotsForCopies(sizes, 3, buildSpaces(12, 12, 188)))
 	assert.True(t, hasSlotsForCopies(nil, 0, nil))
 }
