@@ -133,11 +133,6 @@ func (c *checker) isUnavoidable(r read, fromKey, toKey int) bool {
 
 // isUnavoidableWithAHolder is isUnavoidable for a read whose chunks are known to have intact holders.
 func (c *checker) isUnavoidableWithAHolder(r read) bool {
-	// Upgraded workers enforce the lease of a gateway of v0.3.0. Their refusal aborts an answer that other workers have begun.
-	if r.IsReleased && r.IsStale && (r.Failure == "stale_snapshot" || r.Failure == "unexpected EOF") && c.mayHaveLostLease(r) &&
-		slices.ContainsFunc(c.Faults, func(f fault) bool { return f.upgradesWorker() && f.Start < r.End }) {
-		return true
-	}
 	if r.Failure == "stale_snapshot" {
 		// Workers of v0.3.0 refuse a replaced version to a stale gateway of that release.
 		isRefusedByWorkers := r.IsReleased && r.IsStale && c.mayReadReplacedVersion(r)

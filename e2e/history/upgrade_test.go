@@ -88,16 +88,11 @@ func removeAllowStale(r *read, path string) string {
 	return strings.NewReplacer("&allow_stale=true", "", "&allow_stale=false", "", "?allow_stale=true", "").Replace(path)
 }
 
-// upgradesWorker reports whether the fault restarts a worker, which then runs the current program.
-func (f fault) upgradesWorker() bool {
-	return strings.HasPrefix(f.Target, roleWorker) && slices.Contains([]string{faultKilled, faultDead, faultEmptied, faultRolledBack}, f.Name)
-}
-
 // lacksUpgradedMajority reports whether too few workers can confirm a leader during outage. Those of v0.3.0 cannot.
 func (c *checker) lacksUpgradedMajority(outage fault) bool {
 	upgraded := map[string]bool{}
 	for _, f := range c.Faults {
-		if f.upgradesWorker() && f.End < outage.Start {
+		if strings.HasPrefix(f.Target, roleWorker) && f.End < outage.Start && slices.Contains([]string{faultKilled, faultDead, faultEmptied, faultRolledBack}, f.Name) {
 			upgraded[f.Target] = true
 		}
 	}
