@@ -3,12 +3,12 @@
 - **Found by:** an independent tester (a model) of the known issues.
 - **Symptom:** With 5% of a processor, 3,000 clients and a `grace_window` of 3 s, most responses were `stale_snapshot`.
 - **Cause:** The rates of refusals and of new connections assumed a whole processor, so they alone took all CPU time, and the control stream waited behind thousands of connections. `stale_snapshot` had no rate at all, so the clients' retries kept the gateway stale.
-- **Fix:** Partial. The gate measures its share of a processor whenever its timer is late, and scales those rates. `stale_snapshot` counts as a refusal.
+- **Fix:** Partial. The gate measures its share of a processor whenever its timer is late, and scales the rates of refusals. Scaling that of connections was [undone](cpu-quota-starves-new-connections.md). `stale_snapshot` counts as a refusal.
 - **Cost:** On less than one processor, more of the excess times out at the client, instead of being refused. A stale gateway refuses at most 2,750 requests a second for each processor.
 - **Open:** Short lapses remain with that window: at the start, before the share is known, and about every 8 s, when the clients' timeouts close thousands of connections together. The minimum limit of 16 queries is not scaled either. `TestOverloadLeavesTimeToRenewTheLease` models that, and is expected to fail.
 - **Tests:** `TestRatesFollowTheCPUShare`.
 
-Each run took 40 s, on a machine with a load average of 30 to 60.
+Each run took 40 s, on a machine with a load average of 30 to 60. The "after" build also scaled the rate of connections.
 
 | `grace_window` | build | runs | complete answers | `stale_snapshot` |
 | --- | --- | --- | --- | --- |

@@ -68,18 +68,20 @@ func (b *backpressure) observeSleep(elapsed, cpuTime time.Duration) {
 	b.cpuShare += (share - b.cpuShare) * min(float64(elapsed)/float64(cpuShareInterval), 1)
 }
 
-// adjustRates applies cpuShare, and lowers the rates of a gateway whose answers already free its connections often.
+// adjustRates applies cpuShare to refusals, and lowers the rates of a gateway whose answers already free its connections often.
 func (b *backpressure) adjustRates(answersPerSecond float64) {
-	processorCount := b.processorCount * b.cpuShare
 	setRate := func(limiter *rate.Limiter, maxRate, share float64) {
-		limiter.SetLimit(rate.Limit(share * maxRate * processorCount))
-		limiter.SetBurst(int(maxRate * processorCount / 2))
+		limiter.SetLimit(rate.Limit(share * maxRate))
+		limiter.SetBurst(int(maxRate / 2))
 	}
-	share := max(1-answersPerSecond/(promptRefusalRate*processorCount), minRateShare)
-	setRate(b.promptRefusals, promptRefusalRate, share)
-	setRate(b.delayedRefusals, delayedRefusalRate, 1)
-	// Connections are reduced later, because no timeout of the gateway bounds their wait.
-	setRate(b.connections, connectionRate, min(2*share, 1))
+	getShare := func(processorCount float64) float64 {
+		return max(1-answersPerSecond/(promptRefusalRate*processorCount), minRateShare)
+	}
+	availableCount := b.processorCount * b.cpuShare
+	setRate(b.promptRefusals, promptRefusalRate*availableCount, getShare(availableCount))
+	setRate(b.delayedRefusals, delayedRefusalRate*availableCount, 1)
+	// Connections are reduced later, and not by cpuShare: the accept queue has no timeout, and is not fair between clients.
+	setRate(b.connections, connectionRate*b.processorCount, min(2*getShare(b.processorCount), 1))
 }
 
 // awaitRefusal returns when a refusal may be sent. Until then, its connection sends no other request.

@@ -46,8 +46,19 @@ func TestRatesFollowTheCPUShare(t *testing.T) {
 				// The buckets hold the tokens of half a second.
 				refusalRate := refusalCount / (time.Since(startedAt).Seconds() + 0.5)
 				assert.InEpsilon(t, test.expectedShare*(promptRefusalRate+delayedRefusalRate), refusalRate, 0.02)
-				assert.InEpsilon(t, test.expectedShare*connectionRate, float64(gate.backpressure.connections.Limit()), 0.02)
+				assert.EqualValues(t, connectionRate, gate.backpressure.connections.Limit())
 			})
 		})
 	}
+}
+
+// One client's flood on persistent connections must not throttle the new connections of the others.
+func TestCPUQuotaDoesNotLowerTheRateOfConnections(t *testing.T) {
+	const answersPerSecond = 1200
+	backpressure := newBackpressure(1)
+	for range 200 {
+		backpressure.observeSleep(10*sampleInterval, sampleInterval)
+	}
+	backpressure.adjustRates(answersPerSecond)
+	assert.EqualValues(t, connectionRate, backpressure.connections.Limit())
 }
