@@ -85,14 +85,15 @@ func (s *Selector) ProbeFinished(id uint32, reachable bool) {
 	}
 }
 
-// forgetEjections discards all observations of the ejected workers that isSelected accepts.
-// It requires the mutex.
+// forgetEjections discards all observations of the ejected workers that isSelected accepts, except those
+// of their engines. It requires the mutex.
 func (s *Selector) forgetEjections(isSelected func(ejection) bool) {
 	s.ejections = slices.DeleteFunc(s.ejections, func(entry ejection) bool {
 		if !isSelected(entry) {
 			return false
 		}
-		s.workers[entry.id] = workerHealth{pendingCount: s.workers[entry.id].pendingCount}
+		health := s.workers[entry.id]
+		s.workers[entry.id] = workerHealth{pendingCount: health.pendingCount, engineOvertakenUntil: health.engineOvertakenUntil}
 		return true
 	})
 }

@@ -3,11 +3,13 @@ package gatewaycore
 import (
 	"slices"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 )
 
 // An engine that hangs and one that computes are both silent, and only a duplicate of the request tells them apart.
 // A duplicate occupies a slot that another engine can then refuse to a query. So each worker has one permit
-// for duplicates, and its other reads wait for the result: if a duplicate wins, the worker has a failed attempt.
+// for duplicates, and its other reads wait for the result: if a duplicate wins, none of them needs the permit.
 
 // tryDuplicate reports whether a bypass may start now. It may take a permit, which Cancel releases.
 func (r *Read) tryDuplicate(now time.Duration) bool {
@@ -15,7 +17,7 @@ func (r *Read) tryDuplicate(now time.Duration) bool {
 		return true
 	}
 	index := slices.IndexFunc(r.candidates, func(entry candidate) bool {
-		return entry.state == candidatePending && r.selector.IsRunning(entry.worker, now) && !r.selector.hasFailedAttempt(entry.worker.ID)
+		return entry.state == candidatePending && r.selector.IsRunning(entry.worker, now) && !r.selector.isEngineOvertaken(entry.worker.ID, entry.startedAt)
 	})
 	if index < 0 {
 		return true
@@ -52,8 +54,23 @@ func (s *Selector) swapDuplicatePermit(id uint32, isTaken bool) (wasTaken bool) 
 	return wasTaken
 }
 
-func (s *Selector) hasFailedAttempt(id uint32) bool {
+func (s *Selector) recordOvertakenEngine(id uint32) {
+	s.updateHealth(id, func(health workerHealth) workerHealth {
+		health.engineOvertakenUntil = timeline.Never
+		return health
+	})
+}
+
+// recordEngineAnswer affects only attempts that start from now on, because an engine can hang for some queries.
+func (s *Selector) recordEngineAnswer(id uint32, now time.Duration) {
+	s.updateHealth(id, func(health workerHealth) workerHealth {
+		health.engineOvertakenUntil = min(health.engineOvertakenUntil, now)
+		return health
+	})
+}
+
+func (s *Selector) isEngineOvertaken(id uint32, attemptStartedAt time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.workers[id].failureCount > 0
+	return attemptStartedAt < s.workers[id].engineOvertakenUntil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 )
 
@@ -95,4 +96,65 @@ func TestEngineReadWithoutAnotherReplicaDelaysNoDuplicate(t *testing.T) {
 		return time.Second
 	})
 	assert.Equal(t, fleet.Settings().SilenceTimeout()+time.Second, answerTimes[0])
+}
+
+// completeRead lets the worker with workerID answer a new read at once.
+func completeRead(t *testing.T, fleet *snapshot.Snapshot, selector *gatewaycore.Selector, workerID uint32, isEngine bool, now time.Duration) {
+	h, request := &readHarness{now: now}, newRequest(fleet, 0)
+	request.Engine, request.IsEligible = isEngine, func(worker *snapshot.Worker) bool { return worker.ID == workerID }
+	h.Read = selector.StartRead(request, h, now)
+	require.True(t, h.finish(0, gatewaycore.Succeeded))
+	h.Complete(now)
+}
+
+func TestOtherAnswersOfAWorkerDoNotDelayTheDuplicatesOfItsHangingReads(t *testing.T) {
+	for name, isEngine := range map[string]bool{"row reads": false, "engine reads": true} {
+		t.Run(name, func(t *testing.T) {
+			const hangingID = 1
+			fleet := buildFleet(t, 3, 1)
+			selector, now := gatewaycore.NewSelector(fleet, ""), fleet.Settings().SilenceTimeout()
+			startHangingReads := func(startedAt time.Duration) (reads []*readHarness) {
+				for seed := range uint64(30) {
+					h, request := &readHarness{}, newRequest(fleet, seed)
+					request.Engine, request.Deadline = true, fleet.Settings().MaxQueryDuration
+					if h.Read = selector.StartRead(request, h, startedAt); h.attempts[0].worker.ID == hangingID {
+						reads = append(reads, h)
+					}
+				}
+				require.Greater(t, len(reads), 2)
+				return reads
+			}
+			countDuplicates := func(reads []*readHarness) (duplicateCount int) {
+				for _, h := range reads {
+					h.now = h.NextDeadline()
+					h.Tick(h.now)
+					duplicateCount += len(h.attempts) - 1
+				}
+				return duplicateCount
+			}
+			reads, laterReads := startHangingReads(0), startHangingReads(now)
+			require.Equal(t, 1, countDuplicates(reads))
+			require.True(t, reads[0].finish(1, gatewaycore.Succeeded))
+			completeRead(t, fleet, selector, hangingID, isEngine, now)
+			assert.Equal(t, len(reads)-1, countDuplicates(reads[1:]))
+			// Only an answer of the engine makes its later reads wait for the permit again.
+			expectedCount := len(laterReads)
+			if isEngine {
+				expectedCount = 1
+			}
+			assert.Equal(t, expectedCount, countDuplicates(laterReads))
+		})
+	}
+}
+
+func TestLongEngineReadsOutlastAHangingEngine(t *testing.T) {
+	testenv.ExpectFailure(t, "the query deadline passed")
+	fleet := buildFleet(t, 3, 1)
+	answerTimes, _ := runEngineReads(t, fleet, gatewaycore.NewSelector(fleet, ""), 30, func(_ int, attempt recordedAttempt) time.Duration {
+		if attempt.worker.ID == 1 {
+			return time.Hour
+		}
+		return fleet.Settings().MaxQueryDuration * 6 / 10
+	})
+	assert.NotContains(t, answerTimes, time.Duration(0))
 }

@@ -308,12 +308,17 @@ func (r *Read) acceptWinner(index int, now time.Duration) {
 	r.winner, r.sampleBytes, r.sampleTime, r.hasPredictedEnd = index, 0, 0, false
 	r.discountedUntil = now
 	winner := &r.candidates[index]
-	if !r.request.Engine {
+	if r.request.Engine {
+		r.selector.recordEngineAnswer(winner.worker.ID, now)
+	} else {
 		r.selector.recordLatency(winner.worker.ID, max(now-winner.startedAt, 1), now)
 	}
 	for _, entry := range r.candidates {
 		if entry.state == candidatePending && entry.attempt < winner.attempt {
 			r.selector.recordFailedAttempt(entry.worker.ID, now-entry.startedAt, now)
+			if r.request.Engine {
+				r.selector.recordOvertakenEngine(entry.worker.ID)
+			}
 		}
 	}
 	r.Cancel()

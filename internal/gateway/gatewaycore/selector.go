@@ -44,7 +44,9 @@ type workerHealth struct {
 	reachableUntil time.Duration
 	// Until runningUntil, a probe that the worker has answered outweighs that suspicion for an engine's request.
 	runningUntil time.Duration
-	refusals     refusalScore
+	// A duplicate of an engine attempt that has started before engineOvertakenUntil needs no permit.
+	engineOvertakenUntil time.Duration
+	refusals             refusalScore
 	// pendingCount is the number of attempts without an answer yet.
 	pendingCount int32
 	failureCount uint8
