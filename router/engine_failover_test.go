@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
 
@@ -40,10 +39,8 @@ func TestShorterAnswerDoesNotEndAPausedEngineAnswer(t *testing.T) {
 	assert.Equal(t, "ab", string(answer))
 }
 
-// The answers of two operators would end it, as they do with agreement.
-func TestShorterAnswersOfOneOperatorDoNotEndABrokenEngineAnswer(t *testing.T) {
+func TestShorterAnswerDoesNotEndABrokenEngineAnswer(t *testing.T) {
 	r := startRouter(t, nil, router.Config{})
-	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.Operator = "operator" })
 	r.setFirstReadFault(fakecluster.Fault{BreakAfter: 50000}, newTruncatingFault(50000))
 	_, err := r.runEngine(false)
 	require.ErrorIs(t, err, router.ErrEngineFailed)

@@ -25,7 +25,7 @@ const (
 type sourceKind uint8
 
 const (
-	// replicaSource asks any replica. It is the first source, or a backup or replacement of the others.
+	// replicaSource asks any replica. It is the first source, or replaces those whose workers have stopped.
 	replicaSource sourceKind = iota
 	// detourSource asks the worker of a request whose link has failed, through other nodes.
 	detourSource
@@ -149,20 +149,17 @@ func (s *engineStream) startReplicaSource() {
 	})
 }
 
-func (s *engineStream) hasUnaskedReplica() bool {
-	return slices.ContainsFunc(s.query.rankReplicas(s.chunk), func(worker *Worker) bool {
-		_, wasAsked := s.askedWorkers[worker.Name]
-		return !wasAsked
-	})
-}
-
 // startReplacement returns false if no replica is left to ask. A worker is asked again only after all others, and after progress.
 func (s *engineStream) startReplacement(hasFailedToOpen bool) bool {
 	if !s.canFailOver() {
 		return false
 	}
 	askedCount := len(s.askedWorkers)
-	if hasFailedToOpen || !s.hasUnaskedReplica() {
+	hasUnaskedReplica := slices.ContainsFunc(s.query.rankReplicas(s.chunk), func(worker *Worker) bool {
+		_, wasAsked := s.askedWorkers[worker.Name]
+		return !wasAsked
+	})
+	if hasFailedToOpen || !hasUnaskedReplica {
 		maps.DeleteFunc(s.askedWorkers, func(_ string, canRetry bool) bool { return canRetry })
 	}
 	if hasFailedToOpen && len(s.askedWorkers) == askedCount {
@@ -182,21 +179,13 @@ func (s *engineStream) startDetour(stalled stalledRequest) {
 	s.addSource(source, func(ctx context.Context) (*replicaStream, error) { return s.query.openStream(ctx, s.chunk, target) })
 }
 
-// startBackup follows a window without progress. Doubling the window bounds the requests.
+// startBackup follows a window without progress. No backup runs beside a running worker: its engine may be healthy,
+// and a backup would occupy a slot that another engine then refuses to a query. Doubling the window bounds the requests.
 func (s *engineStream) startBackup() {
-	if !slices.ContainsFunc(s.sources, s.mayStillAnswer) || s.needsBackupBesideRunningWorker() {
+	if !slices.ContainsFunc(s.sources, s.mayStillAnswer) {
 		s.startReplicaSource()
 		s.progress.length *= 2
 	}
-}
-
-// needsBackupBesideRunningWorker waits for half of max_query_duration, and allows one backup at a time. The engine
-// may be healthy, and a backup occupies a slot that another engine can then refuse to a query.
-func (s *engineStream) needsBackupBesideRunningWorker() bool {
-	hasBackup := slices.ContainsFunc(s.sources[1:], func(source *engineSource) bool {
-		return source.kind == replicaSource && s.mayStillAnswer(source)
-	})
-	return !hasBackup && time.Until(s.query.Deadline()) < s.query.snapshot.Settings().MaxQueryDuration/2 && s.hasUnaskedReplica()
 }
 
 func (s *engineStream) mayStillAnswer(source *engineSource) bool {

@@ -2,7 +2,6 @@ package router
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -40,8 +39,6 @@ type engineStream struct {
 	// isIrreproducible means that two requests have given different answers.
 	isIrreproducible bool
 	progress         progressWindow
-	// endingOperator, if not empty, has sent a whole answer that consists of the accepted bytes.
-	endingOperator string
 
 	contentType, firstWorker string
 	// accepted is the leader's last block. Read consumes its data.
@@ -165,20 +162,12 @@ func (s *engineStream) consumeBlock(block *engineBlock) (isAccepted bool) {
 		return false
 	case len(block.data) == 0 && !source.hasAddedBytes && source.kind != detourSource:
 		// An engine that fails can end its answer after a header that all have in common.
-		if !s.confirmEnd(block.worker) {
-			block.err = fmt.Errorf("worker %s: its answer ends at offset %d, which no other operator has confirmed", block.worker.Name, leader.offset)
-			return false
-		}
+		block.err = fmt.Errorf("worker %s: its answer ends at offset %d", block.worker.Name, leader.offset)
+		return false
 	}
 	source.addBytes(block.data)
-	s.leader, source.hasAddedBytes, s.endingOperator = source, true, ""
+	s.leader, source.hasAddedBytes = source, true
 	return true
-}
-
-// confirmEnd records that the answer of worker ends after the accepted bytes, and reports whether that of another operator has too.
-func (s *engineStream) confirmEnd(worker *Worker) bool {
-	s.endingOperator = cmp.Or(s.endingOperator, worker.Operator)
-	return worker.Operator != "" && worker.Operator != s.endingOperator
 }
 
 // continueSource follows a block whose data is no longer needed.

@@ -74,7 +74,7 @@ type EngineRequest struct {
 // OpenEngine opens the answer of a worker's engine for the keys [from, to) of a chunk.
 // That answer cannot be proven, so the Reader returns only bytes that the engines of two operators have
 // sent, and otherwise fails with ErrNoAgreement. The request may run on several replicas, so it must have
-// no side effects. With SkipAgreement, an answer that breaks or stalls, or whose worker stops, continues on a replica that repeats
+// no side effects. With SkipAgreement, an answer that breaks, or whose worker stops, continues on a replica that repeats
 // its bytes, and otherwise Read fails with ErrEngineFailed. For a chunk that is in parts, it first waits for the whole copies that it needs.
 func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
 	if err := q.checkKeyRange(chunk, from, to); err != nil {

@@ -10,6 +10,6 @@
 
 **Why not both.** A backup that overtakes only with its whole answer aborts nothing, but needs an unbounded buffer. The refusals have no such remedy. A stalled engine and a healthy one that computes send the same bytes, so any rule starts backups beside healthy ones. Each occupies a slot of an engine, whose capacity nobody knows, and which need not stop when its connection closes. A budget makes the refusals rarer, but an engine's last slot can always go to a backup. A worker could delay a refused query until its backups end, but near capacity that delay displaces later queries. Neither was built.
 
-**Cost.** Without agreement, an engine that stalls within its answer on a running worker again holds the query until `max_query_duration`. That takes a fault, and the two regressions took none. A [later rule](stalled-engine-holds-its-answer.md) halves that wait, and completes the answer.
+**Cost.** Without agreement, an engine that stalls within its answer on a running worker again holds the query until `max_query_duration`. That takes a fault, and the two regressions took none. `TestTricklingOrStalledEngineIsOvertaken` is an expected failure again. A [later rule](stalled-engine-holds-its-answer.md) was undone too.
 
 **Tests.** `TestPausedEngineAnswerOutlastsReplicasThatAgreeOnlyOnAPrefix`, `TestSelectiveScanOfARunningWorkerIsComputedOnce`, `TestTricklingEnginesEndInATimeout`.

@@ -17,6 +17,6 @@ Each of the regressions of the [first](one-worker-holds-a-read.md) [attempts](si
 
 **Cost.** Each answer is hashed once more.
 
-**Limits.** An answer that no second run repeats cannot be continued by any rule. The first rule that overtook a running worker was [undone](backups-harm-healthy-engine-answers.md). That case, and a break after the last byte, were [fixed later](stalled-engine-holds-its-answer.md).
+**Limits.** An answer that no second run repeats cannot be continued by any rule. A running worker that stalls or trickles keeps its answer, and a break after the last byte aborts the query. A [first](backups-harm-healthy-engine-answers.md) and a [second](stalled-engine-holds-its-answer.md) rule for those cases were undone.
 
 **Tests.** `TestBrokenEngineAnswerContinuesOnAnotherReplica`, `TestRunningEngineQueryNoticesAFailedLink`, `TestEngineQueryOnALinkThatDropsLargePacketsGetsADetour`, and the tests in `router/engine_sources_test.go`.

@@ -4,12 +4,12 @@
 
 **Symptom.** With `require_agreement=false`, an engine that stalled or trickled on a running worker held the query until it timed out. A connection that broke after the answer's last byte aborted it. That needs no exact timing: a selective scan can compute for long after its last row.
 
-**Cause.** No backup ran beside a running worker, because a stalled engine and a healthy one that computes send the same bytes, and [early backups harmed healthy queries](backups-harm-healthy-engine-answers.md). A replacement that ended at the break was always refused, because a failing engine can end after a header that all share.
+**Cause.** No backup runs beside a running worker, because a stalled engine and a healthy one that computes send the same bytes, and [early backups harmed healthy queries](backups-harm-healthy-engine-answers.md). A replacement that ends at the break is always refused, because a failing engine can end after a header that all share.
 
-**Fix.** The deadline tells the two engines apart. After half of `max_query_duration`, an answer without progress gets one backup at a time. It continues the answer by the existing rule: only after it has repeated every returned byte. An answer ends at a break once the whole answers of two operators end there, which is the evidence that agreement requires.
+**Not fixed.** `TestTricklingOrStalledEngineIsOvertaken` and `TestEngineAnswerOutlastsABreakAfterItsLastByte` are expected failures.
 
-**Cost.** A stall still costs half of `max_query_duration`. A healthy, sparse answer that takes longer than that is computed a second time for its remaining time, which adds under half of its load. If its output also varies between runs, a backup that gets ahead replaces it, and may end later than it would have. With only one operator left, a break after the last byte still aborts.
+**Failed attempt.** After half of `max_query_duration`, an answer without progress got one backup, which continued it once it was ahead. An answer also ended once the whole answers of two operators ended at the returned bytes. That [truncated](backup-truncates-running-engine-answer.md) healthy answers, and made others [time out](backup-times-out-unordered-engine-answer.md), so both rules were undone.
 
-**Replaced test.** `TestShorterAnswerDoesNotEndABrokenEngineAnswer` let all three operators send the same whole, short answer, and demanded its refusal. A query with agreement returns that answer, and the gateway's input was that of `TestEngineAnswerOutlastsABreakAfterItsLastByte`, which demands the opposite. `TestShorterAnswersOfOneOperatorDoNotEndABrokenEngineAnswer` has its faults and its assertion, with one operator.
+**Why no narrower rule was kept.** Up to its deadline, a stalled engine sends the same bytes as a healthy one that computes, so a rule that displaces one displaces the other. A backup that is ahead may not finish, and one that has finished may have failed. Two operators could confirm an end only after a break, but a query that makes every engine fail can break one response and end the others normally. The gateway would turn that error into a truncated answer. The end of another run says nothing about the end of the one that broke.
 
-**Tests.** Those two, `TestTricklingOrStalledEngineIsOvertaken`, `TestOneShorterAnswerAtEachBreakDoesNotEndAnEngineAnswer` and `TestSlowEngineAnswerGetsOneBackupAfterHalfOfTheQueryDuration`.
+**Tests.** `TestShorterAnswerDoesNotEndABrokenEngineAnswer`, which the attempt had limited to one operator, and `TestOneShorterAnswerAtEachBreakDoesNotEndAnEngineAnswer`.
