@@ -24,6 +24,18 @@ func (c *Catalog) IsEpochFromBackup() bool {
 // IsRecoveringFromLoss reports whether an unfinished recovery began with an accepted loss.
 func (c *Catalog) IsRecoveringFromLoss() bool { return c.recoveredSequence == math.MaxUint64 }
 
+// IsLossAcceptedFor reports whether a node that has number, which this catalog may lack, got it before the last accepted loss.
+// A lost history can have a later epoch than an unfinished recovery from it. After a loss, the offset
+// within an epoch follows the wall clock, so that of a history which continues the recovery is not lower.
+func (c *Catalog) IsLossAcceptedFor(number uint64) bool {
+	if len(c.lostHistories) == 0 {
+		return false
+	}
+	const offsetMask = 1<<nodeprotocol.EpochShift - 1
+	next := c.lostHistories[len(c.lostHistories)-1].GetNextNumber()
+	return number < next || c.IsRecoveringFromLoss() && number&offsetMask < next&offsetMask
+}
+
 // LostHistories returns the accepted losses, oldest first. The result must not be modified.
 func (c *Catalog) LostHistories() []*pb.LostHistory { return c.lostHistories }
 

@@ -13,7 +13,7 @@ import (
 // RecordEpochEnd precedes the effect that begins the epoch of nextStart. archivedNumber is that of pb.EpochEnd.
 func (c *Catalog) RecordEpochEnd(nextStart, archivedNumber uint64, acceptsLoss bool) {
 	end := &pb.EpochEnd{
-		EpochStart: c.epochStart, NextStart: nextStart, LastSequence: max(c.sequence, c.recoveredSequence), LastNumber: c.lastNumber,
+		EpochStart: c.epochStart, NextStart: nextStart, LastSequence: c.sequence, LastNumber: c.lastNumber,
 		ArchivedNumber: archivedNumber, LastVersion: c.lastVersion,
 	}
 	if c.epochEnds = append(slices.Clip(c.epochEnds), end); acceptsLoss {
@@ -65,6 +65,13 @@ func ListLostNumbers(losses []*pb.LostHistory, ends []*pb.EpochEnd) (ranges []*p
 		}
 	}
 	return ranges
+}
+
+// IsNumberLost reports whether number is in ListLostNumbers, or follows the end at which a recovery has found its epoch.
+// The second kind needs no accepted loss: no node may have revealed the rollback yet.
+func IsNumberLost(losses []*pb.LostHistory, ends []*pb.EpochEnd, number uint64) bool {
+	return ContainsNumber(ListLostNumbers(losses, ends), number) ||
+		slices.ContainsFunc(ends, func(end *pb.EpochEnd) bool { return end.GetLastNumber() < number && number < end.GetNextStart() })
 }
 
 // ContainsNumber reports whether one of ranges includes number.

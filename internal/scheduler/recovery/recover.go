@@ -210,7 +210,7 @@ func (m *Manager) fillArchive(ctx context.Context, recovery *consensus.Recovery,
 	if err := m.beginEpochAfterLoss(state, max(nodeEpoch, head.Epoch), lastNumber); err != nil {
 		return 0, err
 	}
-	return state.Number(), m.sealArchive(ctx, recovery, target, head, state, sealPayload{SealCount: 1})
+	return state.Number(), m.sealArchive(ctx, recovery, target, head, state, sealPayload{SealCount: 1, RecoveredNumber: lastNumber})
 }
 
 // HandleArchiveConflict follows the proof that the leader's log lacks commits, or is superseded. It may be called with the driver's mutex.

@@ -74,11 +74,11 @@ func (c *Core) verifyEvidence(proof *pb.ArchiveProof, revokedNames []string) nod
 // lacksProvenHistory reports whether proof shows commits that the state lacks, and whose loss nobody has accepted.
 func (c *Core) lacksProvenHistory(proof *pb.ArchiveProof) bool {
 	current := c.state.Catalog()
-	losses := current.LostHistories()
 	switch {
-	case proof == nil, current.IsRecoveringFromLoss(), len(losses) > 0 && proof.GetEpochStart() < losses[len(losses)-1].GetNextNumber():
+	case proof == nil, current.IsLossAcceptedFor(proof.GetEpochStart()):
 		return false
-	case c.findProvenRollback(proof) != 0:
+	// No proof is issued before the end of a recovery is archived.
+	case c.findProvenRollback(proof) != 0, current.IsRecoveringFromLoss():
 		return true
 	case c.state.IsRestoring():
 		return proof.GetEpochStart() >= current.EpochStart() || proof.GetSequence() > current.RecoveredSequence()

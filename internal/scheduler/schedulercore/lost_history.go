@@ -24,7 +24,7 @@ func (l *leader) observeArchivedSequence(witness string, sequence uint64) {
 // findRollback is that of the catalog, but returns zero for a loss that was accepted.
 func (c *Core) findRollback(number, sequence uint64) uint64 {
 	current := c.state.Catalog()
-	if losses := current.LostHistories(); sequence == 0 || current.IsRecoveringFromLoss() || len(losses) > 0 && number < losses[len(losses)-1].GetNextNumber() {
+	if sequence == 0 || current.IsLossAcceptedFor(number) {
 		return 0
 	}
 	return current.FindRollback(number, sequence)
@@ -60,6 +60,9 @@ func (l *leader) observeLostNumber(witness string, number uint64, now time.Durat
 	epoch, own := nodeprotocol.GetEpoch(number), nodeprotocol.GetEpoch(l.state.Number())
 	if epoch >= own && epoch < own+maxEpochIncrease {
 		l.recordLostEpoch(witness, epoch, now)
+		if witness == gatewayWitness && l.state.IsRestoring() && !l.state.Catalog().IsLossAcceptedFor(number) {
+			l.recovery.isRollbackProven = true
+		}
 	}
 }
 
@@ -69,9 +72,6 @@ func (l *leader) recordLostEpoch(witness string, epoch uint64, now time.Duration
 	}
 	if epoch > nodeprotocol.GetEpoch(l.state.Number()) {
 		l.recovery.refusedWitnesses[witness] = true
-	}
-	if witness == gatewayWitness && !l.state.Catalog().IsRecoveringFromLoss() {
-		l.recovery.isRollbackProven = true
 	}
 	if epoch > l.recovery.nodeEpoch {
 		l.recovery.nodeEpoch, l.recovery.nodeEpochAt = epoch, now
@@ -93,7 +93,7 @@ func (c *Core) GetLostEpoch() uint64 {
 
 // IsLossAccepted reports whether the next seal must record a lost history, because an administrator has accepted that.
 func (c *Core) IsLossAccepted() bool {
-	return c.leader != nil && c.leader.recovery.isRollbackAccepted && !c.state.Catalog().IsRecoveringFromLoss()
+	return c.leader != nil && c.leader.recovery.isRollbackAccepted
 }
 
 // awaitsRevocations reports whether running workers may still return the revocations that followed a backup.
@@ -138,7 +138,7 @@ func (l *leader) isArchiveRolledBack() bool {
 func (c *Core) CheckArchiveIsCurrent() error {
 	l := c.leader
 	// The workers that this epoch refuses have not reported their sequences.
-	awaitsSeal := l != nil && (c.IsLossAccepted() || l.awaitsHigherEpoch() && !c.state.Catalog().IsRecoveringFromLoss())
+	awaitsSeal := l != nil && l.awaitsHigherEpoch() && !c.state.Catalog().IsRecoveringFromLoss()
 	switch {
 	case !c.state.IsRestoring():
 		return nil
@@ -146,7 +146,9 @@ func (c *Core) CheckArchiveIsCurrent() error {
 		return ErrNotLeader
 	case l.isArchiveRolledBack():
 		return catalog.Errorf(catalog.Unavailable, rollbackAdvice)
-	case c.state.Catalog().IsRecoveringFromLoss() && !l.awaitsRevocations(l.lastTickAt),
+	case c.IsLossAccepted():
+	// Only the seal that accepts a loss cannot follow a rollback.
+	case c.state.Catalog().IsRecoveringFromLoss() && !l.awaitsRevocations(l.lastTickAt) && (c.state.Catalog().IsEpochFromBackup() || l.lastTickAt-l.startedAt >= l.getFenceTimeout()),
 		// A cluster without workers has no majority to wait for, and a running node reports within the timeout.
 		len(l.getRoster()) == 0 && len(l.workers.byName) == 0 && !c.precedesFirstSubmission() && l.lastTickAt-l.startedAt >= l.getFenceTimeout() && !awaitsSeal,
 		l.recovery.hasMajority && l.lastTickAt-l.recovery.majorityAt >= l.getFenceTimeout() && !awaitsSeal:
