@@ -103,7 +103,7 @@ func checkReplacement(path, replacementPath string) error {
 }
 
 func containsCommit(header *pb.CatalogHeader, number uint64) bool {
-	return number <= header.GetLastNumber() && !catalog.ContainsNumber(catalog.ListLostNumbers(header.GetLostHistories(), header.GetEpochEnds()), number)
+	return number <= header.GetLastNumber() && !catalog.IsNumberLost(header.GetLostHistories(), header.GetEpochEnds(), number)
 }
 
 // readBackupHeader returns nil if path does not exist or is no backup.
