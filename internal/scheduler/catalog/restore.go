@@ -135,7 +135,9 @@ func (c *Catalog) listRestorableContents(rollback Rollback, dataset Dataset) con
 	for _, version := range slices.Concat(whole.adds, listDifferingVersions(dataset, rollback.Backup.Dataset(dataset.name))) {
 		whole.replace = append(whole.replace, version.getKeys())
 	}
-	whole.replace = mergeOverlapping(append(whole.replace, listLostStamps(rollback.Backup.Dataset(dataset.name), dataset)...))
+	lost := c.listLostStamps(rollback.Backup.Dataset(dataset.name), dataset)
+	whole.adds, whole.replace = append(whole.adds, lost.adds...), mergeOverlapping(append(whole.replace, lost.replace...))
+	slices.SortFunc(whole.adds, func(a, b Version) int { return cmp.Compare(a.start, b.start) })
 	var restorable contents
 	for group := range whole.iterateGroups {
 		if !slices.ContainsFunc(group.adds, func(version Version) bool { return rollback.MissingVersions[version.id] }) {
@@ -149,24 +151,43 @@ func (c *Catalog) listRestorableContents(rollback Rollback, dataset Dataset) con
 	return restorable
 }
 
-// listLostStamps returns the empty keys that have a stamp in former, and none in the dataset that was created after its deletion.
-func listLostStamps(former, dataset Dataset) keySet {
-	if former.IsZero() || former.id == dataset.id {
-		return nil
+// listLostStamps returns the keys whose stamp in former is above that in dataset, because the
+// dataset was deleted since or the stamp is from a lost history, and the unchanged chunks among them.
+func (c *Catalog) listLostStamps(former, dataset Dataset) (lost contents) {
+	if former.IsZero() || former.id == dataset.id && len(c.lostHistories)+len(c.epochEnds) == 0 {
+		return lost
 	}
-	var deleted, stamped []keyRange
+	isLost := map[uint64]bool{}
+	listLostKeys := func(entry stampedRange) keySet {
+		number := entry.stamp.number
+		if _, found := isLost[number]; !found {
+			isLost[number] = former.id != dataset.id || IsNumberLost(c.lostHistories, c.epochEnds, number)
+		}
+		if !isLost[number] {
+			return nil
+		}
+		var stamped []keyRange
+		stamps, _ := dataset.listStampsAbove(keySet{entry.keyRange}, max(number, 1)-1)
+		for _, later := range stamps {
+			stamped = append(stamped, later.keyRange)
+		}
+		return keySet{entry.keyRange}.subtractSet(joinRanges(stamped))
+	}
+	var emptyKeys []keyRange
 	for _, entry := range former.deletedRanges.Values() {
 		// A merged range can span visible chunks.
 		for segment, version := range former.iterateSegments(entry.keyRange) {
 			if version.IsZero() {
-				deleted = append(deleted, segment)
+				emptyKeys = append(emptyKeys, listLostKeys(stampedRange{segment, entry.stamp})...)
 			}
 		}
 	}
-	deletedKeys := joinRanges(deleted)
-	stamps, _ := dataset.listStampsAbove(deletedKeys, 0)
-	for _, entry := range stamps {
-		stamped = append(stamped, entry.keyRange)
+	lost.replace = joinRanges(emptyKeys)
+	for version := range former.visible.Values() {
+		if twin := dataset.findTwin(version); !twin.IsZero() && len(listLostKeys(stampedRange{version.getKeys(), version.stamp})) > 0 {
+			// The twin keeps its URL.
+			lost.adds, lost.replace = append(lost.adds, twin), append(lost.replace, version.getKeys())
+		}
 	}
-	return deletedKeys.subtractSet(joinRanges(stamped))
+	return lost
 }
