@@ -28,6 +28,8 @@ type greeting struct {
 	ArchiveURL string `json:"archive_url,omitempty"`
 	// DiskEvidence is the result of Config.GetDiskEvidence.
 	DiskEvidence *DiskEvidence `json:"disk_evidence,omitempty"`
+	// HasArchiveProblem means that the sender cannot read the archive, or refuses its seal.
+	HasArchiveProblem bool `json:"has_archive_problem,omitempty"`
 	// CommandVersion is zero from a release that announces none.
 	CommandVersion uint32      `json:"command_version"`
 	Incarnation    incarnation `json:"incarnation"`
@@ -99,7 +101,7 @@ func (n *Node) buildRequest(ctx context.Context, address, path string) (*http.Re
 	hello, err := json.Marshal(greeting{
 		Members: n.members, Address: n.config.AdvertiseAddress, HistoryID: n.applier.getHistoryID(), ArchiveURL: n.getArchiveURL(),
 		CommandVersion: n.config.CommandVersion, Incarnation: n.recovery.getIncarnation(), Awaited: n.recovery.getAwaitedPosition(),
-		DiskEvidence: n.getDiskEvidence(),
+		DiskEvidence: n.getDiskEvidence(), HasArchiveProblem: n.archive.readProblem.Load() != nil,
 	})
 	if err != nil {
 		return nil, err

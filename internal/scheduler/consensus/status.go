@@ -127,6 +127,13 @@ func (n *Node) fetchStatus(ctx context.Context, name string) *nodeStatus {
 	}
 	address := n.getAddress(name)
 	status, err := n.queryPeer(ctx, n.peers[name], address)
+	if hello := n.peers[name].greeting.Load(); err != nil && hello != nil && n.mayHaveNewerDisk(hello) {
+		return &nodeStatus{
+			Name: name, Address: address, State: StateUnreachable,
+			Problem: fmt.Sprintf("it is not in the epoch of %s, and its disk may have changes that the others lack (%v)", n.config.Name, err),
+			Remedy:  fmt.Sprintf("keep the data directory of %s, and follow the error that its /readyz reports", name),
+		}
+	}
 	if err != nil {
 		return &nodeStatus{
 			Name: name, Address: address, State: StateUnreachable,
@@ -135,6 +142,11 @@ func (n *Node) fetchStatus(ctx context.Context, name string) *nodeStatus {
 		}
 	}
 	return status
+}
+
+// mayHaveNewerDisk reports whether the sender of hello is in a later epoch, or has not accepted the seal of this node's.
+func (n *Node) mayHaveNewerDisk(hello *greeting) bool {
+	return n.isSuperseded(hello.HistoryID) || hello.HasArchiveProblem && hello.HistoryID != "" && hello.HistoryID != n.applier.getHistoryID()
 }
 
 // ListMembers queries both peers and returns all three members, sorted by name.
