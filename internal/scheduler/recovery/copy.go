@@ -54,12 +54,20 @@ func (m *Manager) isAtOtherURL(found *archive.Archive, head *archive.Head, archi
 	return err != nil || source.URL() != found.URL()
 }
 
+// checkArchiveIsConfigured is for an archive whose head has the addresses of other schedulers.
+func (m *Manager) checkArchiveIsConfigured(ctx context.Context, found *archive.Archive, head *archive.Head) error {
+	if configured, err := m.archiveLocator.Find(ctx, ""); err != nil || configured.URL() != found.URL() {
+		return fmt.Errorf("only the data directory names the archive %s, which belongs to the schedulers %v: if those are lost or have moved here, give that store to --archive; %s",
+			found.URL(), head.Schedulers, copyAdvice)
+	}
+	return nil
+}
+
 // checkOwnership fails on evidence that the schedulers at addresses must not continue the cluster of found. No authorization overrides it.
 func (m *Manager) checkOwnership(ctx context.Context, found *archive.Archive, head *archive.Head, archived *catalog.Catalog, addresses map[string]string) error {
 	if !hasArchivedAddresses(head, addresses) {
-		if configured, err := m.archiveLocator.Find(ctx, ""); err != nil || configured.URL() != found.URL() {
-			return fmt.Errorf("only the data directory names the archive %s, which belongs to the schedulers %v: if those are lost, give that store to --archive; %s",
-				found.URL(), head.Schedulers, copyAdvice)
+		if err := m.checkArchiveIsConfigured(ctx, found, head); err != nil {
+			return err
 		}
 		if err := m.checkOwnersHaveStopped(ctx, head, addresses); err != nil {
 			return err

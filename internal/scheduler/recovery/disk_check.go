@@ -34,6 +34,12 @@ func (m *Manager) CheckDisk(ctx context.Context, recovery *consensus.Recovery) e
 		return err
 	}
 	if recovery.IsSuperseded(head.History) {
+		if !recovery.IsFounder && !m.hasOwnAddresses(head) {
+			// A copy of a disk must not follow its source.
+			if err := m.checkArchiveIsConfigured(ctx, found, head); err != nil {
+				return err
+			}
+		}
 		// These seals need no replay.
 		if recovery.IsFounder && (decodeSealPayload(head).IsAuthorized || m.hasConsented.Load() && m.isURLOf(m.GetArchiveURL(), found)) {
 			return nil

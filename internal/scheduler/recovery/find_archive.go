@@ -104,9 +104,11 @@ func (m *Manager) findArchive(ctx context.Context) (found *archive.Archive, head
 
 // hasReplacedOwnCluster reports whether a fill or a copy on these schedulers has replaced clusterID. A copy's source has that ID too, at other addresses.
 func (m *Manager) hasReplacedOwnCluster(head *archive.Head, clusterID string) bool {
-	if clusterID != decodeSealPayload(head).ReplacedClusterID {
-		return false
-	}
+	return clusterID == decodeSealPayload(head).ReplacedClusterID && m.hasOwnAddresses(head)
+}
+
+// hasOwnAddresses reports whether head has the address of this scheduler, or those of both others.
+func (m *Manager) hasOwnAddresses(head *archive.Head) bool {
 	addresses := m.getSchedulerAddresses()
 	return head.Schedulers[m.process.Name] == addresses[m.process.Name] || hasArchivedAddresses(head, addresses)
 }
