@@ -20,6 +20,8 @@ func checkCommittee(omitted omission) result { return committeeModel{omitted}.ch
 
 func checkExtension(omitted omission) result { return extensionModel{0b011, omitted}.checkStates() }
 
+func checkLeaseRecord(omitted omission) result { return leaseRecordModel{0b111, omitted}.checkStates() }
+
 func TestProtocolIsSafe(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -34,6 +36,7 @@ func TestProtocolIsSafe(t *testing.T) {
 		{"committee", checkCommittee, 0, "worker 2 votes"},
 		{"extended leases of two workers", checkExtension, 0, "worker 1 votes"},
 		{"extended leases of three workers", func(omission) result { return extensionModel{committee: 0b111}.checkStates() }, 0, "worker 2 votes"},
+		{"record of the extended leases", checkLeaseRecord, 0, "the recovery publishes"},
 		// The check for a later segment subsumes these two rules.
 		{"no check of the predecessor, and seals are collected", checkSegments, omitPredecessorRules, "history 2 publishes the change"},
 	} {
@@ -93,6 +96,9 @@ func TestEachPartOfTheProtocolIsNecessary(t *testing.T) {
 		{"keep the mark in memory, and not on the disk", checkExtension, omitVolatileMark, rewoundLeaderAcknowledges},
 		{"keep a position during its extended lease", checkExtension, omitExtensionGuard, rewoundLeaderAcknowledges},
 		{"date an extended lease by its report", checkExtension, omitExtensionReportTime, rewoundLeaderAcknowledges},
+		{"recover only with half of the recorded holders", checkLeaseRecord, omitRecordedHolders, rewoundLeaderAcknowledges},
+		{"clear the record only after half of the extended leases", checkLeaseRecord, omitClearingQuorum, rewoundLeaderAcknowledges},
+		{"send the position of the record with an extended lease", checkLeaseRecord, omitRecordPosition, rewoundLeaderAcknowledges},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
