@@ -70,6 +70,9 @@ func (s *apiService) getInvitation(id string) (*pb.Invitation, error) {
 
 func (s *apiService) ListInvitations(ctx context.Context, request *pb.ListInvitationsRequest) (*pb.ListInvitationsResponse, error) {
 	return driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (*pb.ListInvitationsResponse, error) {
+		if err := view.Core.CheckArchiveIsCurrent(); err != nil {
+			return nil, err
+		}
 		response, pageBytes := &pb.ListInvitationsResponse{}, 0
 		for invitation := range view.Catalog().Invitations(request.GetCursor()) {
 			if pageBytes > maxPageBytes {

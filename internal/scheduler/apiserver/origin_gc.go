@@ -106,6 +106,9 @@ func (s *apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigi
 	}
 	var unsubmitted []*pb.OriginObject
 	response, err := driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (*pb.CollectOriginResponse, error) {
+		if err := view.Core.CheckArchiveIsCurrent(); err != nil {
+			return nil, err
+		}
 		objects, nextCursor := view.Catalog().ListCollectableUploads(view.State.Elapsed(), minAge, cursor)
 		objects = view.State.ExcludeRebuildSources(objects)
 		page := &pb.CollectOriginResponse{Objects: objects, NextCursor: nextCursor}
