@@ -14,6 +14,7 @@ Each run took 40 s, on a machine with a load average of 30 to 60. The "after" bu
 | --- | --- | --- | --- | --- |
 | 3 s | before | 1 | 339 | 24,202 |
 | 3 s | after | 6 | 975 to 1,913 | none in two, else 246 to 457 |
+| 3 s | refusals scaled only (current) | 1 | 529 | 556 |
 | 8 s | before | 1 | 352 | 319 |
 | 8 s | after | 2 | 956 and 1,308 | none |
 
