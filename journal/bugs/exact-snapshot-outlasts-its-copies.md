@@ -17,6 +17,6 @@
 
 **Silent and lagging gateways.** The leader ignored those, although they accept queries until their leases end. It now keeps the last report of a silent one for a retention, also across leaders, and counts a lagging one until its snapshot has been replaced for a retention. So after a gateway stops, the copies that it knew as replaced are deleted up to one retention later.
 
-**Limit.** A gateway of v0.4.0 reports nothing, and a recovery forgets the silent ones.
+**Limit.** A gateway of v0.4.0 reports nothing. A recovery forgets the silent ones, but keeps the copies of expired versions for another retention. Only a version that expires after a second recovery within a retention lacks both protections.
 
 **Tests.** `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot`, `TestCopiesOutlastAnExactSnapshotQueryOfASilentOrLaggingGateway`, `TestSilentOrLaggingGatewayPostponesADeletionByOneRetention`.

@@ -8,15 +8,16 @@
 
 **Fix.** From command version 5 on, the catalog gets the ages of the commits 16 times in the retention after a recovery. The next recovery loads them, and a replaced version that is old enough expires and loses its copies, although other copies are still retained. No age counts from within a recovery, because gateways lack its publications until it ends.
 
-A copy whose version the catalog has issued and removed needs no further retention, unless a gateway reports a query of it. Only an ID beyond the recovered end of its epoch can belong to a lost history.
-
 [Snapshots and cursors](recovery-expires-snapshots.md) have a note of their own.
 
 **Cost.** Up to 16 records of about 15 kB after each recovery (calculated).
+
+**Tried and undone.** Dropping a copy at once if the catalog has removed its version and no gateway reports a query of it [deleted copies under running queries](recovery-deletes-copies-in-use.md).
 
 **Limits.**
 
 - The first of several recoveries still repeats one retention, and each further one a sixteenth.
 - Surplus copies of visible versions wait for a whole retention without a recovery. The archive does not know which were listed, so each recovery lists them all again, and gateways may then read them.
+- So do the copies of versions that had expired before the recovery, such as those that a worker reports late.
 
-**Tests.** `TestRepeatedRecoveriesPostponeNoExpiry`, `TestRepeatedRecoveriesDropAReplacedCopyAfterOneRetention`. `TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy`, `TestRecoveryRetainsALateCopyThatIsReadOrOfALostHistory`. `TestRepeatedRecoveriesPostponeNoDeletionOfASurplusCopy` is expected to fail.
+**Tests.** `TestRepeatedRecoveriesPostponeNoExpiry`, `TestRepeatedRecoveriesDropAReplacedCopyAfterOneRetention`, `TestRecoveryRetainsALateCopyThatIsReadOrOfALostHistory`. `TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy` and `TestRepeatedRecoveriesPostponeNoDeletionOfASurplusCopy` are expected to fail.

@@ -14,7 +14,7 @@ import (
 func (c *Catalog) RecordEpochEnd(nextStart, archivedNumber uint64, acceptsLoss bool) {
 	end := &pb.EpochEnd{
 		EpochStart: c.epochStart, NextStart: nextStart, LastSequence: c.sequence, LastNumber: c.lastNumber,
-		ArchivedNumber: archivedNumber, LastVersion: c.lastVersion,
+		ArchivedNumber: archivedNumber,
 	}
 	if c.epochEnds = append(slices.Clip(c.epochEnds), end); acceptsLoss {
 		c.rolledBackNumber = 0

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"slices"
-
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -39,10 +37,4 @@ func (c *Catalog) ListFormerHistory() (ranges []*pb.NumberRange) {
 		}
 	}
 	return ranges
-}
-
-// HasIssuedVersion is false for an ID that only a lost history, or the lost end of an epoch, can have issued.
-func (c *Catalog) HasIssuedVersion(id uint64) bool {
-	return c.epochStart < id && id <= c.lastVersion ||
-		slices.ContainsFunc(c.epochEnds, func(end *pb.EpochEnd) bool { return end.GetEpochStart() < id && id <= end.GetLastVersion() })
 }

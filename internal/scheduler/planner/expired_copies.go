@@ -53,14 +53,6 @@ func (c *Collector) trackExpiredCopies(version placement.Version, first uint64) 
 	}
 }
 
-// isUnusedAfterRecovery reports whether this history has removed the version from its catalog, and no query from
-// before the recovery reads it. Any other copy may be all that is left of a history that the archive has lost.
-func (c *Collector) isUnusedAfterRecovery(version placement.Version, step *Step) bool {
-	current := c.state.Catalog()
-	isRead := step.OldestReadable != 0 && step.OldestReadable < min(current.HistoryStart(), current.EpochStart())
-	return current.CommandVersion() >= 5 && version.Dataset().IsZero() && current.HasIssuedVersion(version.ID()) && !isRead
-}
-
 // PlanExpiredCopies takes an empty step. If it returns true, it has added drops and raised
 // step.ExpiredNumber above what holds for other copies, so the step must get no further operation.
 func (c *Collector) PlanExpiredCopies(step *Step) bool {
@@ -68,7 +60,7 @@ func (c *Collector) PlanExpiredCopies(step *Step) bool {
 	for key := range e.timers.PopDue(step.Now) {
 		delete(e.forgotten, key)
 	}
-	if step.Now < e.nextStepAt || len(e.recorded) == 0 || c.state.IsRestoring() {
+	if step.Now < e.nextStepAt || len(e.recorded) == 0 || c.state.IsFormerHistoryRetained(step.ExpiredNumber) {
 		return false
 	}
 	e.nextStepAt = step.Now + c.state.Settings().SilenceTimeout()
@@ -76,9 +68,6 @@ func (c *Collector) PlanExpiredCopies(step *Step) bool {
 		replica := entry.findReplica()
 		if replica.IsZero() || entry.since <= step.ExpiredNumber {
 			return true
-		}
-		if c.state.IsFormerHistoryRetained(step.ExpiredNumber) && !c.isUnusedAfterRecovery(entry.version, step) {
-			return false
 		}
 		// Snapshots route a replaced version to every retired copy, including one that has just been recorded.
 		if !step.IsFull() && !isRetainedVersion(entry.version, step.ExpiredNumber) && !isNeededPart(c.state, entry.version) && c.state.CanDrop(entry.version, replica, number) {

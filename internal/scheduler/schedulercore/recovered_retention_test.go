@@ -156,23 +156,6 @@ func TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication(t *testing.T) {
 	require.True(t, h.hasHistory(number), "the snapshot has expired")
 }
 
-func TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy(t *testing.T) {
-	h := decideCorrection(t)
-	h.publishCorrection()
-	h.runFor(h.machine.State().Retention() + time.Minute)
-	isDropped := false
-	for range 6 {
-		h.recoverFromArchive()
-		h.finishRecovery(2)
-		h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1, Size: 1}}
-		h.runFor(3 * time.Second)
-		h.workers[0].unknown = nil
-		h.runFor(h.machine.State().Retention() / 2)
-		isDropped = isDropped || !h.getVersion().HasReplica(func(replica placement.Replica) bool { return replica.State() == placement.Retired })
-	}
-	require.True(t, isDropped, "the copy of the expired version is still retained after three retentions")
-}
-
 func TestRecoveryRetainsALateCopyThatIsReadOrOfALostHistory(t *testing.T) {
 	for name, isRead := range map[string]bool{"read": true, "lost": false} {
 		t.Run(name, func(t *testing.T) {

@@ -84,6 +84,24 @@ func TestRecoveryKeepsTheBaseOfAPublicationAtTheStartOfAnArchiveOutage(t *testin
 	checkBaseAfterRecovery(t, time.Hour)
 }
 
+func TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy(t *testing.T) {
+	testenv.ExpectFailure(t, "still retained")
+	h := decideCorrection(t)
+	h.publishCorrection()
+	h.runFor(h.machine.State().Retention() + time.Minute)
+	isDropped := false
+	for range 6 {
+		h.recoverFromArchive()
+		h.finishRecovery(2)
+		h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1, Size: 1}}
+		h.runFor(3 * time.Second)
+		h.workers[0].unknown = nil
+		h.runFor(h.machine.State().Retention() / 2)
+		isDropped = isDropped || !h.getVersion().HasReplica(func(replica placement.Replica) bool { return replica.State() == placement.Retired })
+	}
+	require.True(t, isDropped, "the copy of the expired version is still retained after three retentions")
+}
+
 func TestRepeatedRecoveriesPostponeNoDeletionOfASurplusCopy(t *testing.T) {
 	testenv.ExpectFailure(t, "still retained")
 	h := newHarness(t, 2)

@@ -2493,7 +2493,6 @@ type EpochEnd struct {
 	LastNumber   uint64 `protobuf:"varint,4,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
 	// The archive had every record of the snapshots up to this one. It may be below epoch_start.
 	ArchivedNumber uint64 `protobuf:"varint,5,opt,name=archived_number,json=archivedNumber,proto3" json:"archived_number,omitempty"`
-	LastVersion    uint64 `protobuf:"varint,6,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2559,13 +2558,6 @@ func (x *EpochEnd) GetLastNumber() uint64 {
 func (x *EpochEnd) GetArchivedNumber() uint64 {
 	if x != nil {
 		return x.ArchivedNumber
-	}
-	return 0
-}
-
-func (x *EpochEnd) GetLastVersion() uint64 {
-	if x != nil {
-		return x.LastVersion
 	}
 	return 0
 }
@@ -3998,7 +3990,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +
-	"nextNumber\"\xdc\x01\n" +
+	"nextNumber\"\xb9\x01\n" +
 	"\bEpochEnd\x12\x1f\n" +
 	"\vepoch_start\x18\x01 \x01(\x04R\n" +
 	"epochStart\x12\x1d\n" +
@@ -4007,8 +3999,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1f\n" +
 	"\vlast_number\x18\x04 \x01(\x04R\n" +
 	"lastNumber\x12'\n" +
-	"\x0farchived_number\x18\x05 \x01(\x04R\x0earchivedNumber\x12!\n" +
-	"\flast_version\x18\x06 \x01(\x04R\vlastVersion\"\xc4\x03\n" +
+	"\x0farchived_number\x18\x05 \x01(\x04R\x0earchivedNumber\"\xc4\x03\n" +
 	"\x0eCatalogDataset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\n" +
