@@ -8,7 +8,7 @@
 
 **Fix.** The leader neither expires nor drops such parts while the whole copies lack their floor. `Apply` is unchanged.
 
-**Failed attempt.** Without a further condition, a simulated fleet with full disks kept them forever, although the repair may need their space. So they go if no worker has space for the repair, unless they are the chunk's only complete copy.
+**Failed attempt.** Without a further condition, a simulated fleet with full disks kept them forever, although the repair may need their space. So they go if no worker has space for the repair, and a whole copy serves the chunk. A further exception for incomplete parts [deleted a chunk's only copy](outage-deletes-only-parts.md).
 
 **Cost.** Disk space until the repair ends. That repair does not read retired parts, so with no whole copy left it needs the origin.
 

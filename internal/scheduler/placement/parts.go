@@ -33,12 +33,6 @@ func (v Version) Parts() []Version {
 	return slices.Clip(v.links.family.parts)
 }
 
-// HasCopyOfEachRetiredPart reports whether the version has unexpired parts, each with a retired copy on a worker that is not dead.
-func (v Version) HasCopyOfEachRetiredPart() bool {
-	isHeld := func(replica Replica) bool { return replica.State() == Retired && replica.Worker().liveness != Dead }
-	return v.links.family != nil && !slices.ContainsFunc(v.links.family.parts, func(part Version) bool { return !part.HasReplica(isHeld) })
-}
-
 // Parent is zero unless the version is an unexpired part.
 func (v Version) Parent() Version {
 	if v.links.family == nil || v.links.family.parent == v {

@@ -60,12 +60,23 @@ func isNeededRoute(version placement.Version, replica placement.Replica, expired
 	return isRetainedVersion(version, expiredNumber) && replica.Worker().IsEligible() && !version.HasReplica(isServing)
 }
 
-// isNeededPart reports whether version is a retired part of a visible chunk whose whole copies lack their floor. It then
-// outlasts its retention, unless the repair lacks space, which the parts may occupy, and they are not the chunk's only copy.
+// isNeededPart reports whether version is a retired part of an unexpired chunk whose whole copies lack their floor. It then
+// outlasts its retention, unless a whole copy serves the chunk and the repair lacks space, which the parts may occupy.
+// Parts that look incomplete are needed too, because a dead worker's copies have no records.
 func isNeededPart(current *placement.State, version placement.Version) bool {
-	whole := version.GetWhole()
-	if version.Phase() != catalog.Replaced || whole.Phase() != catalog.Visible || whole.CountEligible(placement.Listed) >= whole.Floor() {
+	whole := version.Parent()
+	if version.Phase() != catalog.Replaced || whole.IsZero() || whole.HasParts() {
 		return false
+	}
+	if whole.Phase() == catalog.Replaced {
+		return whole.CountEligible(placement.Retired) < whole.Floor()
+	}
+	listedCount := whole.CountEligible(placement.Listed)
+	if listedCount >= whole.Floor() {
+		return false
+	}
+	if listedCount == 0 || whole.CountEligible(placement.Assigned)+whole.CountEligible(placement.Confirmed) > 0 {
+		return true
 	}
 	for worker := range current.Workers() {
 		hasSpace := worker.Spec().GetCapacity()-worker.GetOccupiedBytes() >= worker.GetCharge(whole)
@@ -73,6 +84,5 @@ func isNeededPart(current *placement.State, version placement.Version) bool {
 			return true
 		}
 	}
-	isOnlyCopy := whole.CountEligible(placement.Listed) == 0 && whole.HasCopyOfEachRetiredPart()
-	return isOnlyCopy || whole.CountEligible(placement.Assigned)+whole.CountEligible(placement.Confirmed) > 0
+	return false
 }

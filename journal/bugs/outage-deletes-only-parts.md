@@ -1,0 +1,13 @@
+# An outage or a correction deleted a chunk's only copy
+
+**Found by** an independent tester (a model) of the placement's fixes.
+
+**Symptom.** A chunk's origin and whole copies were down, and its retired parts served it. After an outage of the other workers, all parts were deleted. A deletion of the chunk removed them within seconds, although its snapshot was inside `grace_window`.
+
+**Cause.** The leader expired parts that looked incomplete if no worker had space for the repair. A dead worker has neither records of retired copies nor space. The rule also protected only the parts of a visible chunk.
+
+**Fix.** Parts always stay while no whole copy serves their chunk. Those of a replaced chunk stay until it expires, unless its retired whole copies have their floor.
+
+**Cost.** On full disks, the parts of a chunk without a whole copy can occupy the space that its repair needs, even if they are incomplete. More capacity, or the chunk's replacement, ends that.
+
+**Tests.** `TestOnlyPartsSurviveAnOutageOfAllWorkers`, `TestOnlyPartsStayForTheRetentionOfTheirReplacedChunk`.
