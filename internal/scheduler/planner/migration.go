@@ -20,7 +20,8 @@ func (t *changeTracker) isAdoptionOnly(task *task) bool {
 // if the version has a draining holder, which only a floor on other workers releases.
 func (t *changeTracker) awaitsAdoption(task *task) bool {
 	return t.isAdoptionOnly(task) && !task.version.HasReplica(func(replica placement.Replica) bool {
-		return replica.State() == placement.Confirmed && replica.Worker().IsDraining() && replica.Worker().IsEligible()
+		isComplete := replica.State() == placement.Confirmed || replica.State() == placement.Retired
+		return isComplete && replica.Worker().IsDraining() && replica.Worker().IsEligible()
 	})
 }
 

@@ -50,3 +50,22 @@ func TestMigrationDeletesOnlyDrainedCopiesAndObeysThePause(t *testing.T) {
 	assert.Zero(t, workers[0].VersionCount())
 	assert.Len(t, listWorkers(version, placement.Retired), 3)
 }
+
+func TestDrainOfARetiredCopyOfARepeatedOperatorEndsDuringAMigration(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("migrating", "true")
+	h.AddWorkers(3, 10*chunkSize)
+	change := h.putChunks(0, 2, chunkSize)
+	version := change.Adds()[0]
+	var holder placement.Worker
+	for _, name := range []string{"first", "second"} {
+		holder = h.Connect(h.Register(name, "alice", 10*chunkSize))
+		h.RunCycle(h.NewOperation(placement.OpRecordUnknown, version, holder))
+		h.runCycles(30)
+	}
+	require.Equal(t, []placement.Worker{holder}, listWorkers(version, placement.Retired))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holder))
+	h.runUntil(300, func() bool { return holder.VersionCount() == 0 })
+	assert.Equal(t, 3, version.CountEligible(placement.Confirmed))
+	assert.Zero(t, change.Adds()[1].ReplicaCount(), "other chunks still await their adoption")
+}
