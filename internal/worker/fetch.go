@@ -13,7 +13,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/enumname"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/transport/socket"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -104,12 +103,9 @@ func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore
 	var address string
 	// progressedAt is zero until the request has a connection.
 	var progressedAt time.Time
-	var watch *socket.CloseWatch
 	tracedContext := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GetConn: func(hostPort string) { address = hostPort },
-		GotConn: func(info httptrace.GotConnInfo) {
-			watch.Release()
-			watch = socket.WatchClose(info.Conn)
+		GotConn: func(httptrace.GotConnInfo) {
 			linkResumeAt := w.recordLinkConnection()
 			w.waitForStalledSource(ctx, address, linkResumeAt)
 			sentAt, progressedAt = time.Now(), time.Now()
@@ -119,9 +115,6 @@ func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore
 		failure, isOriginError := errors.AsType[*origin.Error](err)
 		if err != nil && !progressedAt.IsZero() && (!isOriginError || !failure.Rejected) {
 			w.detectStalledSource(address, request.Length-result.Received, time.Since(progressedAt))
-			go w.chargeAbandonedRange(watch, request.Length-result.Received)
-		} else {
-			watch.Release()
 		}
 	}()
 	var body io.ReadCloser

@@ -40,8 +40,6 @@ type Status struct {
 	DiskError string `json:"disk_error"`
 	Leaving   bool   `json:"leaving"`
 	Draining  bool   `json:"draining"`
-	// AbandonedBytes of each cycle's budget are reserved for interrupted ranges whose source does not answer.
-	AbandonedBytes int64 `json:"abandoned_bytes,omitempty"`
 	// DrainedByAdministrator means that only `node undrain` ends the drain.
 	DrainedByAdministrator bool `json:"drained_by_administrator"`
 	// SafeToSwitchOff means that the cluster drains the worker and has no record
@@ -94,7 +92,7 @@ func (w *worker) getStatus(listReplicas bool) *Status {
 		Name: identity.Name, Operator: identity.Operator, Address: core.Spec.Address, Site: core.Spec.Site, ClusterID: core.ClusterID,
 		Limits: limits, UsedBytes: core.UsedBytes, Applied: core.Applied, InContact: core.InContact, Problem: problem,
 		Leaving: core.Leaving, Draining: core.Worker.GetDraining(), SafeToSwitchOff: isDrained(core),
-		DrainedByAdministrator: isDrainedByAdministrator(core), DiskError: core.DiskError, AbandonedBytes: core.AbandonedBytes,
+		DrainedByAdministrator: isDrainedByAdministrator(core), DiskError: core.DiskError,
 		EntryCount: core.EntryCount, DownloadCount: core.DownloadCount, FailureCount: core.FailureCount,
 	}
 	if status.UsableCapacity = core.Spec.Capacity; capacityWarning != "" {

@@ -87,8 +87,6 @@ func (l *ledger) findExpiry(byteCount int64, cycle, after time.Duration) time.Du
 // While both directions have demand, each is entitled to half.
 type budget struct {
 	downloads, uploads ledger
-	// abandonedBytes belong to interrupted ranges, and can arrive at any time.
-	abandonedBytes int64
 	// No transfer starts for one cycle after startedAt, because an earlier process
 	// may have used that cycle's budget.
 	startedAt time.Duration
@@ -118,7 +116,7 @@ func (c *Core) getUsedBudget(now time.Duration) (downloaded, uploaded int64) {
 		l.expire(c.settings.Cycle, now)
 		return l.outstanding + l.recent
 	}
-	return getUsed(&c.budget.downloads) + c.budget.abandonedBytes, getUsed(&c.budget.uploads)
+	return getUsed(&c.budget.downloads), getUsed(&c.budget.uploads)
 }
 
 // HasExcessInFlight reports whether more than one cycle's budget can still arrive or leave,
@@ -231,19 +229,5 @@ func (c *Core) FinishUpload(byteCount int64, now time.Duration) {
 func (c *Core) ChargeLateBytes(byteCount int64, now time.Duration) {
 	c.budget.downloads.outstanding += byteCount
 	c.budget.downloads.settle(byteCount, c.getBucketWidth(), now)
-	c.scheduleDownloads(now)
-}
-
-// HoldAbandonedBytes counts the missing bytes of an interrupted range in every cycle, until ReleaseAbandonedBytes.
-func (c *Core) HoldAbandonedBytes(byteCount int64, now time.Duration) {
-	c.budget.abandonedBytes += byteCount
-	c.scheduleDownloads(now)
-}
-
-// ReleaseAbandonedBytes means that those bytes have begun to arrive, or never will.
-func (c *Core) ReleaseAbandonedBytes(byteCount int64, now time.Duration) {
-	c.budget.abandonedBytes -= byteCount
-	c.budget.downloads.outstanding += byteCount
-	c.budget.downloads.settle(byteCount, c.getBucketWidth(), now+c.settings.Cycle)
 	c.scheduleDownloads(now)
 }

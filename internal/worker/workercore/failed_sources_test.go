@@ -66,33 +66,14 @@ func TestRepairLeavesATricklingPeer(t *testing.T) {
 	}
 }
 
-// abandonHalfOfTheBudget cancels a download whose path holds its bytes.
-func abandonHalfOfTheBudget(t *testing.T) *harness {
+func TestLatePacketsOfAnAbandonedRangeFitTheBudget(t *testing.T) {
+	testenv.ExpectFailure(t, "late bytes have no room")
 	h := startIdleWorker(t)
 	h.getFetchFault = func(FetchRequest) Fault { return faultHang }
 	budget := h.core.getCycleBudget()
 	h.assignVersion(1, budget/2, reasonChange)
 	h.advanceTime(h.settings.Cycle)
 	h.setState(1, stateCancelling)
-	return h
-}
-
-func TestLatePacketsOfAnAbandonedRangeFitTheBudget(t *testing.T) {
-	h := abandonHalfOfTheBudget(t)
-	budget := h.core.getCycleBudget()
-	h.core.HoldAbandonedBytes(budget/2, h.now)
-	h.advanceTime(30 * time.Second)
-	assert.LessOrEqual(t, h.uploadBytes(budget)+budget/2, budget, "late bytes have no room")
-	h.core.ReleaseAbandonedBytes(budget/2, h.now)
-	h.advanceTime(3 * h.settings.Cycle)
-	assert.Equal(t, budget, h.uploadBytes(budget))
-}
-
-// The driver cannot watch a stream through a relay, or the socket of an earlier process.
-func TestLatePacketsOfAnUnwatchedConnectionFitTheBudget(t *testing.T) {
-	testenv.ExpectFailure(t, "late bytes have no room")
-	h := abandonHalfOfTheBudget(t)
-	budget := h.core.getCycleBudget()
 	h.advanceTime(30 * time.Second)
 	assert.LessOrEqual(t, h.uploadBytes(budget)+budget/2, budget, "late bytes have no room")
 }

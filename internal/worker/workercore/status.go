@@ -26,8 +26,6 @@ type Status struct {
 	// DownloadCount counts the queued downloads and the verifications.
 	DownloadCount, FailureCount int
 	UsedBytes                   int64
-	// AbandonedBytes is the sum of HoldAbandonedBytes that has not been released.
-	AbandonedBytes int64
 	// DiskError is the message of the last SetDiskError.
 	DiskError string
 }
@@ -35,21 +33,20 @@ type Status struct {
 // GetStatus returns the summary in constant time.
 func (c *Core) GetStatus() Status {
 	return Status{
-		ClusterID:      c.clusterID,
-		Session:        c.session.id,
-		Incarnation:    c.session.incarnation,
-		Applied:        c.session.applied,
-		Worker:         c.session.status,
-		Spec:           c.spec,
-		InContact:      c.stream.inContact && c.stream.synchronized,
-		Leaving:        c.leaving,
-		EntryCount:     c.session.entryCount,
-		DeletionCount:  c.session.deletionCount,
-		DownloadCount:  len(c.queue) + len(c.verifying),
-		FailureCount:   c.reporter.failed.Len(),
-		UsedBytes:      c.usedBytes,
-		DiskError:      c.diskError,
-		AbandonedBytes: c.budget.abandonedBytes,
+		ClusterID:     c.clusterID,
+		Session:       c.session.id,
+		Incarnation:   c.session.incarnation,
+		Applied:       c.session.applied,
+		Worker:        c.session.status,
+		Spec:          c.spec,
+		InContact:     c.stream.inContact && c.stream.synchronized,
+		Leaving:       c.leaving,
+		EntryCount:    c.session.entryCount,
+		DeletionCount: c.session.deletionCount,
+		DownloadCount: len(c.queue) + len(c.verifying),
+		FailureCount:  c.reporter.failed.Len(),
+		UsedBytes:     c.usedBytes,
+		DiskError:     c.diskError,
 	}
 }
 
