@@ -107,15 +107,14 @@ events: [{at: 0s, action: crash_gateways, count: 300, duration: 1ms}]`)
 
 // measureChanges returns the seconds from each change's first attempt until every gateway serves it, in
 // ascending order. It uses the first seed that elects a leader at the origin's site.
-func measureChanges(t *testing.T, spec *scenario.Scenario) map[scenario.Action][]float64 {
+func measureChanges(t *testing.T, spec *scenario.Scenario, commandVersion uint32) map[scenario.Action][]float64 {
 	spec.Parts = false
-	// In the measured run, gateways got a publication before the archive did.
-	getMeasuredVersion := func() uint32 { return catalog.BaseCommandVersion }
+	getCommandVersion := func() uint32 { return commandVersion }
 	errOtherLeader := errors.New("the leader is not at the origin's site")
 	for ; ; spec.Seed++ {
 		submittedAt, isUnserved := map[*trackedChange]time.Duration{}, map[*trackedChange]bool{}
 		seconds := map[scenario.Action][]float64{}
-		_, err := Run(t.Context(), spec, Options{MaxQueries: 1000, GetCommonCommandVersion: getMeasuredVersion, AfterStep: func(cluster Inspector) error {
+		_, err := Run(t.Context(), spec, Options{MaxQueries: 1000, GetCommonCommandVersion: getCommandVersion, AfterStep: func(cluster Inspector) error {
 			s := cluster.s
 			if s.log.getLeaderIndex() > 0 {
 				return errOtherLeader
@@ -146,11 +145,20 @@ func measureChanges(t *testing.T, spec *scenario.Scenario) map[scenario.Action][
 
 // The expected times are those of journal/three-sites.md, on separate machines.
 func TestSimulatorPredictsTheThreeSiteRun(t *testing.T) {
+	t.Run("as measured", func(t *testing.T) { checkThreeSiteTimes(t, catalog.BaseCommandVersion, 0) })
+	// Gateways now get a publication after its write to the archive, which the
+	// followers learn from a commit. That takes the leader's shortest round trip.
+	t.Run("command version 5", func(t *testing.T) {
+		checkThreeSiteTimes(t, 5, scenario.DefaultArchiveWriteTime+90*time.Millisecond)
+	})
+}
+
+func checkThreeSiteTimes(t *testing.T, commandVersion uint32, addedTime time.Duration) {
 	const tolerance = 0.2
 	editSpec := loadScenario(t, "sites/edits")
 	// A real edit first spent this time in `chunk put`.
 	editSpec.Events[0].At += 1500 * time.Millisecond
-	rewrites, edits := measureChanges(t, loadScenario(t, "sites/rewrites")), measureChanges(t, editSpec)
+	rewrites, edits := measureChanges(t, loadScenario(t, "sites/rewrites"), commandVersion), measureChanges(t, editSpec, commandVersion)
 	for name, test := range map[string]struct {
 		seconds       []float64
 		median, worst float64
@@ -161,8 +169,8 @@ func TestSimulatorPredictsTheThreeSiteRun(t *testing.T) {
 	} {
 		median, worst := test.seconds[len(test.seconds)/2], slices.Max(test.seconds)
 		t.Logf("%s: median %.2f s, worst %.2f s of %d", name, median, worst, len(test.seconds))
-		assert.InEpsilon(t, test.median, median, tolerance, name)
-		assert.InEpsilon(t, test.worst, worst, tolerance, name)
+		assert.InEpsilon(t, test.median+addedTime.Seconds(), median, tolerance, name)
+		assert.InEpsilon(t, test.worst+addedTime.Seconds(), worst, tolerance, name)
 	}
 }
 
