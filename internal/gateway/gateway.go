@@ -214,6 +214,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { gate.Run(runCtx, chunkRouter.MaxQueryDuration); return nil })
 	group.Go(func() error {
 		defer stopRunning()
+		defer chunkRouter.ReleaseHistory(runCtx)
 		return httpserver.Serve(listenCtx, gate.ThrottleListener(listener), serverConfig)
 	})
 	return group.Wait()

@@ -15,7 +15,7 @@
 
 **Cost.** Replaced copies are deleted up to a heartbeat interval later, and up to `max_query_duration` later while such queries run.
 
-**Silent and lagging gateways.** The leader ignored those, although they accept queries until their leases end. It now keeps the last report of a silent one for a retention, also across leaders, and counts a lagging one until its snapshot has been replaced for a retention. So after a gateway stops, the copies that it knew as replaced are deleted up to one retention later.
+**Silent and lagging gateways.** The leader ignored those, although they accept queries until their leases end. It now keeps the last report of a silent one for a retention, also across leaders, and counts a lagging one until its snapshot has been replaced for a retention. So after a gateway crashes, the copies that it knew as replaced are deleted up to one retention later. A new leader inherits the oldest of those reports with the latest end, which can prolong the wait, but not beyond that retention.
 
 **Limit.** A gateway of v0.4.0 reports nothing. A recovery forgets the silent ones, but keeps the copies of expired versions for another retention. Only a version that expires after a second recovery within a retention lacks both protections.
 

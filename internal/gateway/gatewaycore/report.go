@@ -70,7 +70,7 @@ func (c *Core) sendReport(now time.Duration) {
 		Sequence:         c.freshness.recordReport(now, c.settings.GraceWindow),
 		Applied:          c.current.Number(),
 		ArchivedSequence: c.archivedSequence,
-		BarrierRequested: c.isBarrierRequested,
+		BarrierRequested: c.isBarrierRequested || c.selector.historyReads.isReleased,
 		TransferNumber:   c.offer.getTransferNumber(),
 		OldestReadable:   oldestReadable,
 		ProbeRequests:    unreachable,
