@@ -14,6 +14,8 @@ That needs numbers that were issued once. So a recovery that a leader starts for
 
 A query of a version's URL was not reported to the leader if its snapshot had ended, so its copies could be deleted under it. It is now, and a gateway reports its oldest retained version instead of the start of its history.
 
+An independent tester (a model) noticed that the record which follows a snapshot can be one that waits 5 s for the next write, such as an object's state. The leader now writes that one at the next heartbeat (`TestUnawaitedRecordAfterASnapshotIsArchivedWithinAHeartbeat`).
+
 **Cost.** Up to 9 bytes in each record, about 20 bytes in each delta for each retained epoch, and one further write to the archive in a heartbeat interval that ends with a publication.
 
 **What remains.** The snapshots of the last heartbeat interval, or of an outage of the archive, expire. An archive that ends at N is the same whether N+1 changed nothing, or published a change that is lost or will get another number. Only a write before every snapshot would tell those apart, and repairs would then stop in each outage.

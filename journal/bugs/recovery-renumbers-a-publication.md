@@ -10,6 +10,8 @@
 
 **Cost.** Each change reaches gateways one write and one commit later. In the simulator, that is 0.1 s within one site, and 0.5 s for an edit on three sites. The figures of real runs precede this. An outage that begins at a publication delays all routing updates once, by up to 3.5 s with the default settings.
 
+A scheduler that restarts during that outage cannot tell the publication's age, and repeats the delay for its own gateways. A `min_snapshot` that waits 3 s can then get the retryable `snapshot_behind`.
+
 **Tried and failed.** A limit of 1.5 s was too short at a latency of 1 s, because the record can wait for an earlier write.
 
 **What remains.** The queue is released after 1.75 heartbeat intervals, or a sixth of `grace_window` if that is less. So the refusal remains if the archive fails or is that slow between a change's two writes, and the schedulers lose their disks before it returns.

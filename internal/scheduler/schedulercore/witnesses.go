@@ -25,8 +25,18 @@ type witnessTable struct {
 	reportedProof, checkedProof *pb.ArchiveProof
 	// recordedNumber is the newest number that an awaited record of this term follows.
 	recordedNumber uint64
+	// completeNumber is the last for which archiveCompleteNumber has requested a write.
+	completeNumber uint64
 	// rolledBackNumber is the lowest nonzero result of findRollback in this term, or zero.
 	rolledBackNumber uint64
+}
+
+// archiveCompleteNumber ends the delay of an unawaited record that is the first to follow a snapshot.
+func (l *leader) archiveCompleteNumber(now time.Duration) {
+	if current := l.state.Catalog(); l.witnesses.completeNumber < current.CompleteNumber() && current.CompleteNumber() == l.state.Number() {
+		l.witnesses.completeNumber = current.CompleteNumber()
+		l.core.RequestArchiveWrite(current.Sequence(), now)
+	}
 }
 
 // recordIssuedNumbers follows commits without a record by an empty one, which a rewound leader then finds in the archive.
