@@ -219,6 +219,8 @@ func (s *State) setDraining(worker Worker, draining, isVoluntary bool) {
 		if draining && !worker.draining {
 			worker.drainStartedAt = s.elapsed
 		}
+		// The leader may have set it for this drain only.
+		worker.wasReconciled = worker.wasReconciled && draining
 		worker.draining, worker.drainIsVoluntary = draining, isVoluntary
 	}
 }

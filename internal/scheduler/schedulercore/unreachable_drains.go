@@ -35,6 +35,13 @@ func (l *leader) canEndDrainWithoutInventory(step *planner.Step, worker placemen
 	return true
 }
 
+// lacksFloor takes a retired part for its chunk, which it may still serve.
 func lacksFloor(version placement.Version) bool {
-	return !version.IsZero() && version.Phase() == catalog.Visible && planner.CountServingReplicas(version) < version.Floor()
+	if version.IsZero() {
+		return false
+	}
+	if version.Phase() == catalog.Replaced {
+		version = version.GetWhole()
+	}
+	return version.Phase() == catalog.Visible && planner.CountServingReplicas(version) < version.Floor()
 }
