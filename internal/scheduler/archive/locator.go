@@ -70,9 +70,16 @@ func (l *Locator) openOtherEnd(current *Archive, archiveURL string) (*Archive, e
 }
 
 // ListFormerLocations returns the archives that the moves of origins relocate to current.
-func (l *Locator) ListFormerLocations(current *Archive) (archives []*Archive) {
-	for _, store := range l.origins.ListFormerArchiveStores(current.URL()) {
-		archives = append(archives, l.newArchive(store))
+// If isEmpty, current is only the first usable store, so the result covers the other configured ones too.
+func (l *Locator) ListFormerLocations(current *Archive, isEmpty bool) (archives []*Archive) {
+	destinations := []*Archive{current}
+	if isEmpty {
+		destinations = append(destinations, l.listOtherCandidates(current)...)
+	}
+	for _, destination := range destinations {
+		for _, store := range l.origins.ListFormerArchiveStores(destination.URL()) {
+			archives = append(archives, l.newArchive(store))
+		}
 	}
 	return archives
 }

@@ -24,12 +24,12 @@ const (
 // addresses, which a copy of the cluster lacks. Otherwise it returns nil. head is nil if found has no archive.
 // The error means that only a location which does not answer can have the archive, so that no new cluster may start.
 func (m *Manager) findUnmovedArchive(ctx context.Context, found *archive.Archive, head *archive.Head, knownURL string) (_ *archive.Archive, _ *archive.Head, failure error) {
-	for _, former := range m.archiveLocator.ListFormerLocations(found) {
+	for _, former := range m.archiveLocator.ListFormerLocations(found, head == nil) {
 		if knownURL != former.URL() && (knownURL != "" || head != nil && m.hasCompletedMove(ctx, found)) {
 			continue
 		}
 		formerHead, err := m.readFormerHead(ctx, former)
-		if err != nil && !errors.Is(err, archive.ErrNotFound) && !errors.Is(err, archive.ErrUnusable) && head == nil && knownURL == "" && m.expectsFormerArchive() {
+		if err != nil && !errors.Is(err, archive.ErrNotFound) && head == nil && knownURL == "" && m.expectsFormerArchive() {
 			failure = fmt.Errorf("%s has no archive, and its former location may have it (%s): repair that origin, or if it is lost, give each scheduler --archive", found.URL(), err.Error())
 		}
 		if err != nil || formerHead.MovedTo != "" || head != nil && !isLaterHead(formerHead, head) {

@@ -73,3 +73,36 @@ func TestStoppedFormerOriginStartsNoNewClusterOnUsedCredentials(t *testing.T) {
 	require.ErrorContains(t, err, "its former location may have it")
 	require.ErrorIs(t, findArchive(currentURL), archive.ErrNotFound)
 }
+
+// findArchiveOnUsedCredentials searches the origins of urls with an empty disk.
+func findArchiveOnUsedCredentials(t *testing.T, urls ...string) error {
+	origins, err := origin.NewSet(origin.SetConfig{URLs: urls})
+	require.NoError(t, err)
+	locator, err := archive.NewLocator("", origins, pkitest.New(t).Issue(pki.RoleScheduler, "s1"))
+	require.NoError(t, err)
+	credentialsDirectory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(credentialsDirectory, formerClusterFileName), []byte("cluster\n"), 0o600))
+	manager := NewManager(nil, nil, Config{ArchiveLocator: locator, DataDirectory: t.TempDir(), CredentialsDirectory: credentialsDirectory})
+	_, _, err = manager.findArchive(t.Context())
+	return err
+}
+
+func startEmptyOrigin(t *testing.T) string {
+	address, _ := origintest.StartFileOrigin(t, origin.Config{DataDirectory: t.TempDir(), PlainHTTP: true})
+	return "http://" + address
+}
+
+func TestSearchCoversTheFormerLocationOfAnOriginThatIsListedSecond(t *testing.T) {
+	stopped := httptest.NewServer(nil)
+	stopped.Close()
+	otherURL, currentURL := startEmptyOrigin(t), startEmptyOrigin(t)
+	require.ErrorContains(t, findArchiveOnUsedCredentials(t, otherURL, currentURL, stopped.URL+"="+currentURL), "its former location may have it")
+	require.ErrorIs(t, findArchiveOnUsedCredentials(t, otherURL, currentURL, startEmptyOrigin(t)+"="+currentURL), archive.ErrNotFound)
+}
+
+func TestOtherServerAtAFormerOriginStartsNoNewCluster(t *testing.T) {
+	other := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(other.Close)
+	currentURL := startEmptyOrigin(t)
+	require.ErrorContains(t, findArchiveOnUsedCredentials(t, currentURL, other.URL+"="+currentURL), "its former location may have it")
+}
