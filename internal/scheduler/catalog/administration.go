@@ -71,12 +71,15 @@ func (c *Catalog) setSettings(values settings.Settings) {
 	c.observer.OnSettingsUpdated()
 }
 
-func (c *Catalog) applyRevokeNode(name string) error {
+func (c *Catalog) applyRevokeNode(effect *pb.RevokeNode) error {
+	name := effect.GetName()
 	if name == "" {
 		return Errorf(Invalid, "the node name is empty")
 	}
 	if index, found := slices.BinarySearch(c.revoked, name); !found {
-		c.takeNumber()
+		if c.takeNumber(); !effect.GetIsRepeated() {
+			c.raiseRequiredNumber()
+		}
 		c.revoked = slices.Insert(slices.Clone(c.revoked), index, name)
 		c.observer.OnNodeRevoked(name)
 	}

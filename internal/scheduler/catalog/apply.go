@@ -176,7 +176,7 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 	case *pb.CatalogEffect_EndRetentionHold:
 		c.heldRetention, c.heldSince = 0, 0
 	case *pb.CatalogEffect_RevokeNode:
-		return c.applyRevokeNode(effect.RevokeNode.GetName())
+		return c.applyRevokeNode(effect.RevokeNode)
 	case *pb.CatalogEffect_AddInvitation:
 		return c.applyAddInvitation(effect.AddInvitation)
 	case *pb.CatalogEffect_ClaimInvitation:
@@ -209,6 +209,8 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		return c.applyBeginEpoch(effect.BeginEpoch)
 	case *pb.CatalogEffect_EndRecovery:
 		c.recoveredSequence = 0
+	case *pb.CatalogEffect_EndFormerLeases:
+		c.raiseRequiredNumber()
 	case *pb.CatalogEffect_RecordRollback:
 		c.RecordRollback(effect.RecordRollback)
 	case *pb.CatalogEffect_SetExtendedLeaseNames:

@@ -43,6 +43,8 @@ type Catalog struct {
 	commitAges *pb.CommitAges
 	// These are described in former_history.go.
 	historyStart, completeNumber uint64
+	// requiredNumber is explained in former_leases.go.
+	requiredNumber uint64
 	// servedBatches is replaced rather than modified.
 	servedBatches []*pb.ServedBatch
 	// revoked is sorted, and replaced rather than modified.

@@ -32,6 +32,7 @@ func (c *Catalog) applyRaiseCommandVersion(version uint32) error {
 	if !hasHistoryStart {
 		// Any version that was replaced so far may have expired.
 		c.raiseHistoryStart(c.lastNumber)
+		c.raiseRequiredNumber()
 	}
 	return err
 }

@@ -125,8 +125,6 @@ type Core struct {
 	foreignWorkers []foreignNode
 	// Until foreignGatewayServesUntil, a refused gateway may still have a lease of its cluster.
 	foreignGatewayServesUntil time.Duration
-	// revocationEpoch is that of the last new revocation that this process has applied.
-	revocationEpoch uint64
 	// provenForeignWorker is the last refused worker that had a proof of its cluster.
 	provenForeignWorker foreignNode
 	// sharedSnapshots are those that gateways get in full, by number.
@@ -180,7 +178,6 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 			c.closeStreams(c.checkRevocation)
 		}
 		c.closeOldGateways(commit.Records)
-		c.observeRevocations(commit.Records)
 		c.pushAssignments(commit)
 		c.pushDelta(commit)
 	}

@@ -103,23 +103,3 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 		}
 	}
 }
-
-// canRenewFormerLease lets a gateway serve its snapshot until the first one after an accepted loss, which may wait for downloads.
-// That snapshot must not be older than the backup, and only the first one can bring the gateway a new revocation.
-func (c *Core) canRenewFormerLease(stream *gatewayStream) bool {
-	current := c.state.Catalog()
-	if !c.state.IsRestoring() || !current.IsEpochFromBackup() || !stream.hasLease || c.revocationEpoch == current.Epoch() {
-		return false
-	}
-	losses := current.LostHistories()
-	return stream.reportedNumber >= losses[len(losses)-1].GetLastKnownNumber() && c.precedesAcceptedLoss(stream.reportedNumber)
-}
-
-// observeRevocations ignores those that workers return, which gateways have had.
-func (c *Core) observeRevocations(records []*pb.CatalogRecord) {
-	for _, record := range records {
-		if revocation := record.GetEffect().GetRevokeNode(); revocation != nil && !revocation.GetIsRepeated() {
-			c.revocationEpoch = c.state.Catalog().Epoch()
-		}
-	}
-}

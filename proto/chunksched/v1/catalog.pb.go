@@ -198,6 +198,7 @@ type CatalogEffect struct {
 	//	*CatalogEffect_RecordCommitAges
 	//	*CatalogEffect_RecordRollback
 	//	*CatalogEffect_SetExtendedLeaseNames
+	//	*CatalogEffect_EndFormerLeases
 	//	*CatalogEffect_RaiseHistoryStart
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
@@ -594,6 +595,15 @@ func (x *CatalogEffect) GetSetExtendedLeaseNames() *NameList {
 	return nil
 }
 
+func (x *CatalogEffect) GetEndFormerLeases() bool {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_EndFormerLeases); ok {
+			return x.EndFormerLeases
+		}
+	}
+	return false
+}
+
 func (x *CatalogEffect) GetRaiseHistoryStart() uint64 {
 	if x != nil {
 		if x, ok := x.Effect.(*CatalogEffect_RaiseHistoryStart); ok {
@@ -791,6 +801,11 @@ type CatalogEffect_SetExtendedLeaseNames struct {
 	SetExtendedLeaseNames *NameList `protobuf:"bytes,562,opt,name=set_extended_lease_names,json=setExtendedLeaseNames,proto3,oneof"`
 }
 
+type CatalogEffect_EndFormerLeases struct {
+	// Precedes the first snapshot after an accepted loss, and raises CatalogHeader.required_number.
+	EndFormerLeases bool `protobuf:"varint,581,opt,name=end_former_leases,json=endFormerLeases,proto3,oneof"`
+}
+
 type CatalogEffect_RaiseHistoryStart struct {
 	RaiseHistoryStart uint64 `protobuf:"varint,521,opt,name=raise_history_start,json=raiseHistoryStart,proto3,oneof"`
 }
@@ -872,6 +887,8 @@ func (*CatalogEffect_RecordCommitAges) isCatalogEffect_Effect() {}
 func (*CatalogEffect_RecordRollback) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_SetExtendedLeaseNames) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_EndFormerLeases) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_RaiseHistoryStart) isCatalogEffect_Effect() {}
 
@@ -2228,6 +2245,8 @@ type CatalogHeader struct {
 	// Set from command version 5 on; see catalog/former_history.go.
 	HistoryStart   uint64 `protobuf:"varint,523,opt,name=history_start,json=historyStart,proto3" json:"history_start,omitempty"`
 	CompleteNumber uint64 `protobuf:"varint,524,opt,name=complete_number,json=completeNumber,proto3" json:"complete_number,omitempty"`
+	// Set from command version 5 on; see catalog/former_leases.go.
+	RequiredNumber uint64 `protobuf:"varint,581,opt,name=required_number,json=requiredNumber,proto3" json:"required_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2426,6 +2445,13 @@ func (x *CatalogHeader) GetHistoryStart() uint64 {
 func (x *CatalogHeader) GetCompleteNumber() uint64 {
 	if x != nil {
 		return x.CompleteNumber
+	}
+	return 0
+}
+
+func (x *CatalogHeader) GetRequiredNumber() uint64 {
+	if x != nil {
+		return x.RequiredNumber
 	}
 	return 0
 }
@@ -3805,7 +3831,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xdd\x12\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\x8c\x13\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3854,7 +3880,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x15raise_command_version\x18\xf4\x03 \x01(\rH\x00R\x13raiseCommandVersion\x12J\n" +
 	"\x12record_commit_ages\x18\x88\x04 \x01(\v2\x19.chunksched.v1.CommitAgesH\x00R\x10recordCommitAges\x12*\n" +
 	"\x0frecord_rollback\x18\xb1\x04 \x01(\x04H\x00R\x0erecordRollback\x12S\n" +
-	"\x18set_extended_lease_names\x18\xb2\x04 \x01(\v2\x17.chunksched.v1.NameListH\x00R\x15setExtendedLeaseNames\x121\n" +
+	"\x18set_extended_lease_names\x18\xb2\x04 \x01(\v2\x17.chunksched.v1.NameListH\x00R\x15setExtendedLeaseNames\x12-\n" +
+	"\x11end_former_leases\x18\xc5\x04 \x01(\bH\x00R\x0fendFormerLeases\x121\n" +
 	"\x13raise_history_start\x18\x89\x04 \x01(\x04H\x00R\x11raiseHistoryStart\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
@@ -3953,7 +3980,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
 	"invitation\x12C\n" +
 	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
-	"\x06record\"\xbc\b\n" +
+	"\x06record\"\xe6\b\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3986,7 +4013,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"commitAges\x12B\n" +
 	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x12$\n" +
 	"\rhistory_start\x18\x8b\x04 \x01(\x04R\fhistoryStart\x12(\n" +
-	"\x0fcomplete_number\x18\x8c\x04 \x01(\x04R\x0ecompleteNumber\"Z\n" +
+	"\x0fcomplete_number\x18\x8c\x04 \x01(\x04R\x0ecompleteNumber\x12(\n" +
+	"\x0frequired_number\x18\xc5\x04 \x01(\x04R\x0erequiredNumber\"Z\n" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +
@@ -4327,6 +4355,7 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_RecordCommitAges)(nil),
 		(*CatalogEffect_RecordRollback)(nil),
 		(*CatalogEffect_SetExtendedLeaseNames)(nil),
+		(*CatalogEffect_EndFormerLeases)(nil),
 		(*CatalogEffect_RaiseHistoryStart)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}

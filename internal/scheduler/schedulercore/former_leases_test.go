@@ -1,0 +1,109 @@
+package schedulercore_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// isLeaseRenewedAfterReconnect opens the gateway's stream, and requires that the recovery still waits afterwards.
+func (h *harness) isLeaseRenewedAfterReconnect(number uint64) bool {
+	h.reportFromGateway(number)
+	isRenewed := h.isFormerLeaseRenewed(&pb.GatewayReport{Applied: number})
+	require.True(h.t, h.machine.State().IsRestoring())
+	return isRenewed
+}
+
+// sealAgain follows a reboot in startFillBesideAGateway, and returns the gateway's number.
+func (h *harness) sealAgain() uint64 {
+	h.recoverFromArchive()
+	h.restartWithCopies(0, 3)
+	h.runFor(20 * time.Second)
+	return h.machine.State().Catalog().LostHistories()[0].GetLastKnownNumber()
+}
+
+func TestAcceptedLossRenewsNoLeaseFromBeforeAChangeThatItKeeps(t *testing.T) {
+	h := newHarness(t, 3)
+	rolledBackNumber := h.machine.State().Catalog().LastNumber()
+	h.submitChunk(3, nil)
+	gatewayNumber := h.machine.State().Number()
+	h.completeChunk()
+	stored, err := checkpoint.DecodeCatalog(h.encodeBackup())
+	require.NoError(t, err)
+	state := placement.NewFromCatalog(stored)
+	require.NoError(t, state.BeginRecovery(stored.Epoch()+1, rolledBackNumber))
+	h.machine, h.proposals = schedulercore.NewMachine(state), nil
+	h.core.ReplaceMachine(h.machine, h.now)
+	h.restartWithCopies(0, 3)
+	assert.False(t, h.isLeaseRenewedAfterReconnect(gatewayNumber))
+}
+
+func TestAcceptedLossRenewsNoLeaseFromBeforeADecidedCorrection(t *testing.T) {
+	h := decideCorrection(t)
+	gatewayNumber := h.machine.State().Number()
+	h.acceptLoss()
+	h.isArchiveStalled, h.archiveRequest = false, nil
+	h.restartWithCopies(0, 3)
+	assert.False(t, h.isLeaseRenewedAfterReconnect(gatewayNumber), "another gateway may have shown the correction")
+}
+
+func TestFillRenewsLeasesAfterAReboot(t *testing.T) {
+	h := startFillBesideAGateway(t)
+	for range 2 {
+		assert.True(t, h.isLeaseRenewedAfterReconnect(h.sealAgain()))
+	}
+}
+
+func TestRevocationEndsTheLeasesOfAFillAlsoAfterAReboot(t *testing.T) {
+	h := startFillBesideAGateway(t)
+	h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect("worker-3")))
+	assert.False(t, h.isLeaseRenewedAfterReconnect(h.sealAgain()))
+}
+
+func TestRebootRenewsNoLeaseOnceAFillMayHavePublished(t *testing.T) {
+	h := startFillBesideAGateway(t)
+	h.isArchiveStalled = true
+	h.completeChunk()
+	h.runFor(10 * time.Second)
+	require.True(t, h.machine.State().IsRestoring(), "the archive does not show that the fill may have published")
+	h.isArchiveStalled, h.archiveRequest = false, nil
+	assert.False(t, h.isLeaseRenewedAfterReconnect(h.sealAgain()))
+}
+
+func TestRollbackToTheTimeOfAFillRenewsNoLease(t *testing.T) {
+	h := newHarness(t, 6)
+	gatewayNumber := h.machine.State().Number()
+	archived, report := h.commitAfterFill(0)
+	h.beginEpochAt(archived, 66, 3e6, false)
+	report["worker"]()
+	h.requireRollbackRefusal()
+	assert.False(t, h.isLeaseRenewedAfterReconnect(gatewayNumber))
+}
+
+func TestFillFromABackupOfCommandVersion4RenewsLeases(t *testing.T) {
+	testenv.ExpectFailure(t, "no lease is renewed")
+	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New()), closed: map[schedulercore.StreamID]error{}}
+	commandVersion := uint32(catalog.BaseCommandVersion)
+	h.core = schedulercore.New(schedulercore.Config{
+		Session: 1, ClusterID: "cluster", ReadWallClock: h.readWallClock, GetCommonCommandVersion: func() uint32 { return commandVersion },
+	}, h.machine, h, 0)
+	h.core.BecomeLeader(1, 0)
+	h.runFor(time.Second)
+	h.addWorkers(3)
+	h.submitChunk(3, nil)
+	h.completeChunk()
+	gatewayNumber := h.machine.State().Number()
+	h.acceptLoss()
+	commandVersion = catalog.MaxCommandVersion
+	h.restartWithCopies(0, 3)
+	assert.True(t, h.isLeaseRenewedAfterReconnect(gatewayNumber), "no lease is renewed")
+}
