@@ -55,7 +55,7 @@ func TestPutOfAConversionCannotLoseMostRows(t *testing.T) {
 			require.NoError(t, os.RemoveAll(w.getPath("input")))
 			w.writeFile(directory+"logs."+extension, content)
 			if directory == "" {
-				return fmt.Sprintf("%s logs.%s --format %[2]s --range 0:100 --force", dataset, extension)
+				return fmt.Sprintf("%s logs.%s --format %[2]s --range 0:100 --force --allow-schema-change", dataset, extension)
 			}
 			return dataset + " input --range 0:100 --force --allow-schema-change"
 		}
@@ -77,9 +77,9 @@ func TestImportOfAConvertedChunkCannotLoseMostRows(t *testing.T) {
 	c.writeManifest("whole.parquet", 0, 100, encodeKeys(t, 0, 100, true, 0))
 	c.runCommand(forcedImport)
 	c.writeManifest("truncated.jsonl", 0, 100, buildPaddedRows(49, 10e3))
-	assert.Contains(t, c.runFailingCommand("%s --format jsonl", forcedImport), "only 49 rows would replace all 100 rows")
+	assert.Contains(t, c.runFailingCommand("%s --format jsonl --allow-schema-change", forcedImport), "only 49 rows would replace all 100 rows")
 	c.writeManifest("whole.jsonl", 0, 100, buildPaddedRows(100, 0))
-	c.runCommand("%s --format jsonl", forcedImport)
+	c.runCommand("%s --format jsonl --allow-schema-change", forcedImport)
 	c.writeManifest("truncated.parquet", 0, 100, encodeKeys(t, 0, 49, true, 0))
 	assert.Contains(t, c.runFailingCommand("%s --format parquet", forcedImport), "only 49 rows would replace all 100 rows")
 }

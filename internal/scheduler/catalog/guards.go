@@ -88,11 +88,11 @@ func (c Change) requireSchemaChecks(allowsChange bool) {
 	}
 }
 
-// checkTablesRemain refuses an addition without a schema for the keys of a ZIP chunk. The leader compares the schemas of the others.
+// checkTablesRemain refuses an addition without a schema for the keys of a Parquet or ZIP chunk. The leader compares the schemas of the others.
 func (c Change) checkTablesRemain() error {
 	for _, added := range c.adds {
-		if !added.mayHaveSchema() && slices.ContainsFunc(selectOverlapping(c.removes, added.getKeys()), func(removed Version) bool { return removed.Format() == format.Zip }) {
-			return Errorf(Conflict, "chunk %s has the format %s, and so lacks the tables of the ZIP chunk that it replaces%s; if this is intended, set allow_schema_change (--allow-schema-change)",
+		if !added.mayHaveSchema() && slices.ContainsFunc(selectOverlapping(c.removes, added.getKeys()), func(removed Version) bool { return format.HasSchema(removed.Format()) }) {
+			return Errorf(Conflict, "chunk %s has the format %s, and so lacks the tables or column types of the Parquet or ZIP chunk that it replaces%s; if this is intended, set allow_schema_change (--allow-schema-change)",
 				added.getKeys(), format.GetName(added.Format()), noEffectText)
 		}
 	}
