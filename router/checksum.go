@@ -1,13 +1,17 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/base/hedge"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
@@ -19,8 +23,11 @@ const (
 	minChecksumTimeout, minChecksumBytesPerSecond         = 5 * time.Second, 20e6
 )
 
+const minChecksumRetryDelay, maxChecksumRetryDelay = 100 * time.Millisecond, time.Second
+
 // FetchChecksum returns the CRC-32 of length bytes of a chunk from offset on, as its holders state it. That
-// statement has no proof. Workers of v0.4.0 make none, which gives ErrUnavailable.
+// statement has no proof. Workers of v0.4.0 make none, which gives ErrUnavailable. An overloaded holder is
+// asked again. If that lasts until the timeout, the error is ErrOverloaded, unless another holder runs v0.4.0.
 func (q *Query) FetchChecksum(ctx context.Context, chunk *Chunk, offset, length int64) (checksum uint32, err error) {
 	if err := q.checkChunk(chunk); err != nil {
 		return 0, err
@@ -50,21 +57,42 @@ func (q *Query) extendChecksum(ctx context.Context, chunk *Chunk, start, end int
 	ctx, cancel := context.WithTimeout(ctx, minChecksumTimeout+computeReadDuration(minChecksumBytesPerSecond))
 	defer cancel()
 	path, delay := workerapi.GetChecksumPath(chunk.Version, start, end, seed), minChecksumHedgeDelay+computeReadDuration(expectedChecksumBytesPerSecond)
-	checksum, err := hedge.Race(ctx, len(workers), delay, func(ctx context.Context, index int, _ func()) (checksum uint32, _ error) {
-		request := &attempt{worker: workers[index], request: httpcodec.Request{Method: http.MethodGet, URI: path}}
-		if !request.runExchange(ctx, q.router.pool) {
-			return 0, ctx.Err()
+	var lacksEndpoint atomic.Bool
+	checksum, err := hedge.Race(ctx, len(workers), delay, func(ctx context.Context, index int, startNext func()) (checksum uint32, err error) {
+		for retryDelay := minChecksumRetryDelay; ; retryDelay = min(2*retryDelay, maxChecksumRetryDelay) {
+			request := &attempt{worker: workers[index], request: httpcodec.Request{Method: http.MethodGet, URI: path}}
+			if !request.runExchange(ctx, q.router.pool) {
+				return 0, cmp.Or(err, ctx.Err())
+			}
+			if request.response != nil && request.response.StatusCode == http.StatusBadRequest {
+				lacksEndpoint.Store(true)
+			}
+			if checksum, err = request.readChecksum(ctx); !errors.Is(err, ErrOverloaded) {
+				return checksum, err
+			}
+			startNext()
+			if !ctxtime.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) {
+				return 0, err
+			}
 		}
-		defer request.releaseConnection()
-		if request.cause != nil {
-			return 0, errors.New(request.detail)
-		}
-		request.connection.AbortOnCancel(ctx)
-		err := binary.Read(request.connection, binary.BigEndian, &checksum)
-		return checksum, err
 	}, nil)
-	if err != nil {
-		return 0, fmt.Errorf("%w: no worker states a checksum of version %d: %s", ErrUnavailable, chunk.Version, err.Error())
+	if err == nil {
+		return checksum, nil
 	}
-	return checksum, nil
+	cause := ErrUnavailable
+	if errors.Is(err, ErrOverloaded) && !lacksEndpoint.Load() {
+		cause = ErrOverloaded
+	}
+	return 0, fmt.Errorf("%w: no worker states a checksum of version %d: %s", cause, chunk.Version, err.Error())
+}
+
+// readChecksum follows runExchange, and releases the connection.
+func (a *attempt) readChecksum(ctx context.Context) (checksum uint32, _ error) {
+	defer a.releaseConnection()
+	if a.cause != nil {
+		return 0, fmt.Errorf("%w: %s", a.cause, a.detail)
+	}
+	a.connection.AbortOnCancel(ctx)
+	err := binary.Read(a.connection, binary.BigEndian, &checksum)
+	return checksum, err
 }

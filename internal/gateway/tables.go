@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"strings"
 
@@ -63,7 +64,12 @@ func (e *exchange) verifyTable(ctx context.Context, chunk *router.Chunk, table f
 	checksum, _ := tables.checksums.Get(identity)
 	if checksum.Size == 0 && table.Size > maxDownloadedTableSize {
 		// A worker's statement has no proof, so only the gateway's own read can refuse a table.
-		if stated, err := e.query.FetchChecksum(lockContext, chunk, table.Offset, table.Size); err == nil && stated == table.Checksum {
+		stated, err := e.query.FetchChecksum(lockContext, chunk, table.Offset, table.Size)
+		if errors.Is(err, router.ErrOverloaded) {
+			// A download would add to the load of the same workers.
+			return err
+		}
+		if err == nil && stated == table.Checksum {
 			checksum = format.RunningChecksum{Value: stated, Size: table.Size}
 		}
 	}
