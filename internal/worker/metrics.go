@@ -57,5 +57,5 @@ func (w *worker) collectStatus(output chan<- prometheus.Metric) {
 	collect(counter, "request_failures_total", "Chunk reads that failed or were refused.", float64(served.Failures))
 	collect(counter, "request_overloads_total", "Chunk reads refused at the query capacity.", float64(served.Overloads))
 	collect(counter, "query_bytes_total", "Bytes sent in query responses.", float64(served.QueryBytes))
-	collect(counter, "peer_bytes_total", "Bytes uploaded to other workers.", float64(served.PeerBytes))
+	collect(counter, "peer_bytes_total", "Bytes uploaded to other workers, and to the checks of changes.", float64(served.PeerBytes))
 }

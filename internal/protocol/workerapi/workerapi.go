@@ -51,6 +51,9 @@ const MinPreemptedStall = 2 * time.Second
 // within grace_window. That release has no lease, so the worker enforces it with StatusStaleGateway.
 const StaleGatewayField = "Chunksched-Refuse-Replaced"
 
+// CopyReadField marks a scheduler's read that is no audit. The worker limits it like an upload to another worker.
+const CopyReadField = "Chunksched-Copy-Read"
+
 // Error statuses. The caller tries another replica after each.
 const (
 	StatusNotHeld    = http.StatusNotFound

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,12 +23,16 @@ import (
 // This file reads a compared chunk from the workers if the origin does not deliver it, because a correction may be the repair of its object.
 
 const (
-	// minCopyHedgeDelay is how long the origin has before the copies are read too, and a holder before the next one is.
+	// minCopyHedgeDelay is how long the origin has before the copies are read too, and how long a holder may be silent before the next one is.
 	minCopyHedgeDelay = 3 * time.Second
 	// maxCopyReadSize is the largest request to a worker.
 	maxCopyReadSize = 1 << 20
 	// minCopyBytesPerSecond extends the timeout of such a request.
 	minCopyBytesPerSecond = 16 << 10
+	// maxBudgetWaitCycles covers the 10 cycles for which an urgent download can take a worker's whole budget.
+	maxBudgetWaitCycles = 12
+	// maxCopyCounts limits the concurrent reads of whole copies, so that each exceeds minCopyBytesPerSecond at a low upload limit.
+	maxCopyCounts = 4
 )
 
 var (
@@ -42,14 +47,25 @@ func readOriginOrCopies[Result any](ctx context.Context, c *Checker, reference s
 ) (Result, error) {
 	originErr, copyErr := errWrongReference, errNoCopy
 	delay := minCopyHedgeDelay + time.Duration(byteCount/expectedCheckBytesPerSecond)*time.Second
+	originAttempt := 0
+	if byteCount == 0 && reference.SchemaHash == 0 && !reference.IsPending {
+		// Without a stored hash, only a read of the whole object verifies the origin's footer.
+		originAttempt = 1
+	}
 	result, err := hedge.Race(ctx, 2, delay, func(ctx context.Context, attempt int, _ func()) (result Result, _ error) {
-		if attempt == 0 {
+		if attempt == originAttempt {
 			if !reference.HasWrongObject {
 				result, originErr = readOrigin(ctx)
 			}
 			return result, originErr
 		}
 		if copies := c.listCopies(reference.Version); len(copies) > 0 {
+			if byteCount > 0 {
+				if copyErr = c.copyCounts.Acquire(ctx, 1); copyErr != nil {
+					return result, copyErr
+				}
+				defer c.copyCounts.Release(1)
+			}
 			reader := &copyReader{ctx: ctx, checker: c, copies: copies, clients: make([]copyClient, len(copies))}
 			defer reader.closeClients()
 			size := reference.Spec.GetSize()
@@ -132,10 +148,10 @@ func (r *copyReader) readPrefix(offset, length int64) ([]byte, error) {
 		index int
 		data  []byte
 	}
-	winner, err := hedge.Race(r.ctx, len(indexes), minCopyHedgeDelay, func(ctx context.Context, attempt int, _ func()) (answer, error) {
+	winner, err := hedge.Race(r.ctx, len(indexes), math.MaxInt64, func(ctx context.Context, attempt int, startNext func()) (answer, error) {
 		index := indexes[attempt]
 		start := offset - r.copies[index].Offset
-		data, err := r.readCopy(ctx, index, start, min(start+length, r.copies[index].Size))
+		data, err := r.readCopy(ctx, index, start, min(start+length, r.copies[index].Size), startNext)
 		return answer{index, data}, err
 	}, nil)
 	if err != nil {
@@ -147,22 +163,25 @@ func (r *copyReader) readPrefix(offset, length int64) ([]byte, error) {
 	return winner.data, nil
 }
 
-// readCopy returns the bytes [start, end) of the copy at index.
-func (r *copyReader) readCopy(ctx context.Context, index int, start, end int64) ([]byte, error) {
+// readCopy returns the bytes [start, end) of the copy at index. It calls onStall after minCopyHedgeDelay without a byte.
+func (r *copyReader) readCopy(ctx context.Context, index int, start, end int64, onStall func()) ([]byte, error) {
 	held, client := r.copies[index], &r.clients[index]
 	if client.http == nil {
 		client.http, client.versionURL = r.checker.openCopy(workerdial.Target{Name: held.Name, Address: held.Address, Relays: held.Relays}, held.Version)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responseTimeout := stallTimeoutFactor * r.checker.process.GetTimeout()
+	responseTimeout := stallTimeoutFactor*r.checker.process.GetTimeout() + maxBudgetWaitCycles*r.checker.process.GetSettings().Cycle
 	timer := time.AfterFunc(responseTimeout, cancel)
 	defer timer.Stop()
+	stallTimer := time.AfterFunc(minCopyHedgeDelay, onStall)
+	defer stallTimer.Stop()
 	url := strings.TrimSuffix(client.versionURL, workerapi.GetVersionPath(held.Version)) + workerapi.GetProofPath(held.Version, start, end)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set(workerapi.CopyReadField, "1")
 	response, err := client.http.Do(request)
 	if err != nil {
 		return nil, err
@@ -173,6 +192,10 @@ func (r *copyReader) readCopy(ctx context.Context, index int, start, end int64) 
 	}
 	timer.Reset(responseTimeout + time.Duration((end-start)/minCopyBytesPerSecond)*time.Second)
 	data := make([]byte, end-start)
-	_, err = io.ReadFull(proof.NewVerifier(response.Body, held.Root, held.Size, start, end), data)
+	body := io.TeeReader(response.Body, writerFunc(func(received []byte) (int, error) {
+		stallTimer.Reset(minCopyHedgeDelay)
+		return len(received), nil
+	}))
+	_, err = io.ReadFull(proof.NewVerifier(body, held.Root, held.Size, start, end), data)
 	return data, err
 }

@@ -26,7 +26,7 @@ import (
 const (
 	maxCachedRowCounts = 1 << 14
 	// A count outlives its callers by countIdleTimeout, so that a repeated call, or the submission after a dry run, continues it.
-	countIdleTimeout  = 10 * time.Second
+	countIdleTimeout  = time.Minute
 	countPollInterval = 250 * time.Millisecond
 )
 
@@ -47,6 +47,10 @@ type countSource struct {
 	url     string
 	size    int64
 	version uint64
+}
+
+func newCountSource(spec *pb.ChunkSpec, version uint64) countSource {
+	return countSource{contentsIdentity{strings.ToLower(spec.GetSha256()), spec.GetFormat()}, spec.GetUrl(), spec.GetSize(), version}
 }
 
 type runningCount struct {
@@ -95,10 +99,16 @@ func (c *Checker) awaitRowCounts(ctx context.Context, chunk schedulercore.Refere
 	}
 }
 
+func (c *Checker) isCountRunning(added *pb.ChunkSpec) bool {
+	c.rowCounts.mutex.Lock()
+	defer c.rowCounts.mutex.Unlock()
+	return c.rowCounts.running[newCountSource(added, 0)] != nil
+}
+
 // startRowCount returns either the cached counts, or a running count.
 func (c *Checker) startRowCount(chunk schedulercore.Reference) (rowCounts, *runningCount) {
-	table, spec := c.rowCounts, chunk.Spec
-	source := countSource{contentsIdentity{strings.ToLower(spec.GetSha256()), spec.GetFormat()}, spec.GetUrl(), spec.GetSize(), chunk.Version}
+	table := c.rowCounts
+	source := newCountSource(chunk.Spec, chunk.Version)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if counts, isCached := table.cached.Get(source.contentsIdentity); isCached {
@@ -150,6 +160,9 @@ func (c *Checker) countRowsWithPeers(ctx context.Context, spec *pb.ChunkSpec, pr
 		counts, err := c.countObjectRows(ctx, spec, progress)
 		return outcome{counts, err}, err != nil
 	}, func(ctx context.Context, peer api.PeerServiceClient) (outcome, error) {
+		if object, err := c.openObject(ctx, spec); err == nil && c.getHost(object.URL).isLimitingRequests() {
+			return outcome{}, errors.New("another count would compete for the origin's limit of requests")
+		}
 		counts, err := peer.CountRows(ctx, &pb.CountRowsRequest{Object: spec})
 		return outcome{counts, err}, err
 	})
@@ -170,7 +183,7 @@ func (c *Checker) countObjectRows(ctx context.Context, spec *pb.ChunkSpec, progr
 		return nil, err
 	}
 	counts, err := countVerifiedRows(spec, openCachedObject(object), func(output io.Writer) error {
-		return c.copyWithRetries(object, io.MultiWriter(output, progress), 0, object.Size)
+		return c.copyWithRetries(object, io.MultiWriter(output, progress), object.Size, countRetryTimeout)
 	})
 	if err != nil {
 		return nil, err

@@ -3,6 +3,8 @@ package objectcheck
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -123,11 +125,35 @@ func (c *Checker) readReferenceSchema(ctx context.Context, reference schedulerco
 	if schema, isCached := c.schemas.Get(identity); isCached {
 		return schema, nil
 	}
-	schema, err := readReference(ctx, c, reference, schemaRemedy, format.ReadSchema)
+	schema, err := readReference(ctx, c, reference, schemaRemedy, format.ReadSchema, func(ctx context.Context, schema format.Schema) error {
+		return c.verifyOriginSchema(ctx, reference, schema)
+	})
 	if schema != nil && schema.EstimateSize() <= format.MaxCachedSchemaSize {
 		c.schemas.Add(identity, schema)
 	}
 	return schema, err
+}
+
+// verifyOriginSchema fails if schema, which the origin has for reference, is that of an overwritten object.
+func (c *Checker) verifyOriginSchema(ctx context.Context, reference schedulercore.Reference, schema format.Schema) error {
+	switch stored := reference.SchemaHash; {
+	case reference.IsPending:
+		// Its own check verifies its object, and its hash may be only the publisher's statement.
+		return nil
+	case stored == 0:
+		object, err := c.openObject(ctx, reference.Spec)
+		if err != nil {
+			return err
+		}
+		hash := sha256.New()
+		if err := object.CopyRange(hash, 0, object.Size); err != nil {
+			return err
+		}
+		return compareSHA256(reference.Spec, hex.EncodeToString(hash.Sum(nil)))
+	case stored != schema.ComputeHash() && stored != schema.ComputeHashWithoutDurations():
+		return fmt.Errorf("%w: its schema differs from the published one", errOtherContents)
+	}
+	return nil
 }
 
 // CheckDescription applies the guards of check to a chunk that is not yet in the origin.

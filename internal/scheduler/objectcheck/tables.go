@@ -37,9 +37,9 @@ func IsRefusal(err error) bool {
 	return isContentsError(err) || isUnreadable && unreadable.isDefinite
 }
 
-// readReference is readOriginOrCopies for footers and directories.
+// readReference is readOriginOrCopies for footers and directories. checkOriginResult, unless nil, detects an overwritten object.
 func readReference[Result any](ctx context.Context, c *Checker, reference schedulercore.Reference, remedy string,
-	read func(*io.SectionReader, pb.ChunkFormat) (Result, error),
+	read func(*io.SectionReader, pb.ChunkFormat) (Result, error), checkOriginResult func(context.Context, Result) error,
 ) (Result, error) {
 	spec := reference.Spec
 	return readOriginOrCopies(ctx, c, reference, 0, remedy, func(ctx context.Context) (result Result, _ error) {
@@ -47,7 +47,10 @@ func readReference[Result any](ctx context.Context, c *Checker, reference schedu
 		if err != nil {
 			return result, err
 		}
-		return read(file, spec.GetFormat())
+		if result, err = read(file, spec.GetFormat()); err == nil && checkOriginResult != nil {
+			err = checkOriginResult(ctx, result)
+		}
+		return result, err
 	}, func(file *io.SectionReader) (Result, error) {
 		return read(io.NewSectionReader(newRangeCache(file, file.Size()), 0, file.Size()), spec.GetFormat())
 	})
@@ -61,8 +64,14 @@ func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectChe
 	}
 	if check.Spec.GetFormat() == format.JSONLines {
 		// A cached count does not show that the object exists.
-		if err = c.copyWithRetries(object, io.Discard, 0, min(object.Size, 1)); err == nil {
-			err = c.compareTables(ctx, check, nil, nil)
+		first := func() error { return c.copyWithRetries(object, io.Discard, min(object.Size, 1), probeRetryTimeout) }
+		second := func() error { return c.compareTables(ctx, check, nil, nil) }
+		if c.isCountRunning(check.Spec) {
+			// The probe may wait for the origin until that count has ended.
+			first, second = second, first
+		}
+		if err = first(); err == nil {
+			err = second()
 		}
 		report.FootersValid = err == nil
 		return err
@@ -116,7 +125,7 @@ func (c *Checker) compareTables(ctx context.Context, check schedulercore.ObjectC
 	for index, reference := range removedChunks {
 		if format.HasSchema(reference.Spec.GetFormat()) {
 			reads.Go(func() (err error) {
-				removedSizes[index], err = readReference(readContext, c, reference, shrinkRemedy, format.ReadTableSizes)
+				removedSizes[index], err = readReference(readContext, c, reference, shrinkRemedy, format.ReadTableSizes, nil)
 				return err
 			})
 		}

@@ -52,7 +52,7 @@ type memoryUse struct {
 	engineBytes    atomic.Int64
 }
 
-// listScopes is empty for a scheduler: an audit is never refused, and the leader limits their number.
+// listScopes is empty for an audit, which is never refused: the leader limits their number.
 func (r *response) listScopes() []memorybudget.Scope {
 	switch {
 	case r.isGateway() && r.isEngineQuery:

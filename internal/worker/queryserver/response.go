@@ -37,7 +37,11 @@ type response struct {
 	isDisplaced bool
 }
 
-func (r *response) isPeer() bool    { return r.caller.Role == pki.RoleWorker }
+// isPeer also holds for a scheduler that reads a copy to check a change.
+func (r *response) isPeer() bool {
+	return r.caller.Role == pki.RoleWorker || r.caller.Role == pki.RoleScheduler && r.request.Header[workerapi.CopyReadField] != nil
+}
+
 func (r *response) isGateway() bool { return !r.isPeer() && r.caller.Role != pki.RoleScheduler }
 
 // startDeadline keeps a client that stops reading from blocking a delete forever.
