@@ -71,7 +71,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"unavailable_chunks", "Visible chunks with no listed replica on a connected worker.", float64(status.UnavailableChunks)},
 		{"pending_changes", "Changes that have not ended.", float64(status.PendingChanges)},
 		{"oldest_change_seconds", "Age of the oldest pending change.", status.OldestChangeSeconds},
-		{"capacity_bytes", "Capacity of the workers that are not dead.", float64(status.CapacityBytes)},
+		{"capacity_bytes", "Capacity of the workers that are not dead, without the free space of draining or quarantined ones.", float64(status.CapacityBytes)},
 		{"used_bytes", "Bytes charged against the capacity of the workers that are not dead.", float64(status.UsedBytes)},
 		{"listed_bytes", "Bytes of the listed replicas on workers that are not dead.", float64(status.ListedBytes)},
 		{"retired_bytes", "Bytes of the retired whole copies on workers that are not dead.", float64(status.RetiredBytes)},
@@ -97,7 +97,11 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"next_repair_seconds", "Time until the next suspect worker is dead, or 0.", status.NextRepairSeconds},
 		{"migrating", "1 from the start of a migration until `migration finish`.", convertBool(status.Migration != nil)},
 	} {
-		emit(gauge.name, gauge.help, gauge.value, nil)
+		// The alerts keep the last value of a missing series.
+		isUnknown := status.CountingChunks && gauge.value == 0 && (gauge.name == "chunks_below_floor" || gauge.name == "unavailable_chunks")
+		if !isUnknown {
+			emit(gauge.name, gauge.help, gauge.value, nil)
+		}
 	}
 	emitLabelledGauges(status, emit)
 }
@@ -114,7 +118,7 @@ func emitLabelledGauges(status *pb.GetStatusResponse, emit func(name, help strin
 		emit("site_workers", "Workers of the site.", float64(site.Workers), labels)
 		emit("site_alive_workers", "Alive workers of the site.", float64(site.AliveWorkers), labels)
 		emit("site_gateways", "Gateways of the site that are in contact.", float64(site.Gateways), labels)
-		emit("site_capacity_bytes", "Capacity of the site's workers that are not dead.", float64(site.CapacityBytes), labels)
+		emit("site_capacity_bytes", "The site's share of capacity_bytes.", float64(site.CapacityBytes), labels)
 		emit("site_listed_bytes", "Bytes of the site's listed replicas.", float64(site.ListedBytes), labels)
 	}
 	for liveness, count := range map[string]uint32{"alive": status.AliveWorkers, "suspect": status.SuspectWorkers, "dead": status.DeadWorkers} {

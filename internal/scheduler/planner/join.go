@@ -115,9 +115,14 @@ func (v *reviewer) joinParts(task *task, c *replicaSummary) {
 
 // CountServingReplicas counts the listed replicas on eligible workers. One replica of a joining version is one copy of each part.
 func CountServingReplicas(version placement.Version) int {
-	count := version.CountEligible(placement.Listed)
+	return CountServingReplicasFunc(version, func(counted placement.Version) int { return counted.CountEligible(placement.Listed) })
+}
+
+// CountServingReplicasFunc is CountServingReplicas, with countReplicas for the copies of one version or part.
+func CountServingReplicasFunc(version placement.Version, countReplicas func(placement.Version) int) int {
+	count := countReplicas(version)
 	for index, part := range version.Parts() {
-		if partCount := part.CountEligible(placement.Listed); index == 0 || partCount < count {
+		if partCount := countReplicas(part); index == 0 || partCount < count {
 			count = partCount
 		}
 	}

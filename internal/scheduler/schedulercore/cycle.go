@@ -75,6 +75,7 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	}
 	step.UnplacedVersions = l.recovery.downloads.takeUnplanned()
 	l.planner.Plan(step)
+	l.hasReviewedAllChunks = l.hasReviewedAllChunks || !l.state.IsRestoring() && l.planner.IsIdle()
 	l.probeDestinations(step)
 	// A drop relies on the liveness of the other holders.
 	if l.areVerdictsCurrent(now) {

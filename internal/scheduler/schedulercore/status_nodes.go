@@ -14,9 +14,9 @@ import (
 
 // This file describes the workers, the gateways and their sites.
 
-func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
+func (l *leader) countNodes(status *pb.GetStatusResponse, isSilent map[placement.Worker]bool, now time.Duration) {
 	for worker := range l.state.Workers() {
-		switch worker.Liveness() {
+		switch getObservedLiveness(worker, isSilent) {
 		case placement.Dead:
 			status.DeadWorkers++
 			continue
@@ -25,7 +25,7 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 		default:
 			status.AliveWorkers++
 		}
-		status.CapacityBytes += worker.Spec().GetCapacity()
+		status.CapacityBytes += getUsableCapacity(worker)
 		status.UsedBytes += worker.Usage().UsedBytes
 		status.ListedBytes += worker.Usage().Bytes[placement.Listed]
 		status.RetiredBytes += getRetiredBytes(worker.Usage())
@@ -56,13 +56,21 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 	}
 }
 
+// getUsableCapacity omits the free space of a draining or quarantined worker, which gets no downloads.
+func getUsableCapacity(worker placement.Worker) int64 {
+	if worker.IsMember() {
+		return worker.Spec().GetCapacity()
+	}
+	return min(worker.Spec().GetCapacity(), worker.Usage().UsedBytes)
+}
+
 // ListNodes lists workers and gateways by name, and leaves the schedulers to the driver.
 func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 	l := c.leader
 	if l == nil {
 		return nil, ErrNotLeader
 	}
-	nodes := &pb.ListNodesResponse{}
+	nodes, isSilent := &pb.ListNodesResponse{}, l.findUncommittedSuspects(now)
 	for worker := range c.state.Workers() {
 		tracker, usage := l.workers.byName[worker.Name()], worker.Usage()
 		info := &pb.WorkerInfo{
@@ -71,6 +79,7 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: getRetiredBytes(usage),
 			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
 		}
+		info.Status.Liveness = getObservedLiveness(worker, isSilent)
 		if rate, isMeasured := l.planner.GetDownloadRate(worker); isMeasured {
 			info.DownloadRate = &rate
 		}
@@ -118,7 +127,7 @@ func (l *leader) listSilentGateways() []string {
 }
 
 // listSites lists the nodes without a label under an empty name, unless no node has a label.
-func (l *leader) listSites() []*pb.SiteInfo {
+func (l *leader) listSites(isSilent map[placement.Worker]bool) []*pb.SiteInfo {
 	var sites btree.Map[string, *pb.SiteInfo]
 	getSite := func(name string) *pb.SiteInfo {
 		site, found := sites.Get(name)
@@ -133,9 +142,9 @@ func (l *leader) listSites() []*pb.SiteInfo {
 		site.Workers++
 		if worker.Liveness() != placement.Dead {
 			site.ListedBytes += worker.Usage().Bytes[placement.Listed]
-			site.CapacityBytes += worker.Spec().GetCapacity()
+			site.CapacityBytes += getUsableCapacity(worker)
 		}
-		if worker.Liveness() == placement.Alive {
+		if getObservedLiveness(worker, isSilent) == placement.Alive {
 			site.AliveWorkers++
 		}
 	}
