@@ -10,6 +10,11 @@
 
 **Cost.** If the lost history ran on a clock that was ahead of the fill's, and has a later epoch, the fill needs one `recover`.
 
-**What remains.** Workers up to v0.4.0 have no proof, and their sequence names no epoch, so they are no witnesses here. If the clock was set back to before the fill, a later epoch still passes for lost.
+**A clock that was set back.** The fault model allows clocks that are a day off. A recovery after such a step began its epoch below the fill's offset, and so passed for lost. `beginNextEpoch` now starts no lower than the offset of the last loss. Until the clock has caught up, two recoveries from one archive that choose the same epoch therefore have the same numbers, as in a cluster that never had a loss.
 
-**Tests.** `TestRollbackToTheTimeOfAFillIsRefusedUntilItsLossIsAccepted`, `TestLateWitnessRevealsARollbackToTheTimeOfAFill`; `TestSecondFillIsNoRollbackOfTheFirst` covers the legitimate case.
+**What remains.** Both cases need a rollback of the archive and the loss of two scheduler disks, which the fault model excludes. But the manual says that nodes reveal a rollback, so they are known issues.
+
+- Workers up to v0.4.0 have no proof, and their sequence names no epoch, so they are no witnesses here. Believing them would report a rollback whenever a fill is interrupted, since the lost history has higher sequences too.
+- A second accepted loss on a clock that was set back to before the first still passes for lost. It cannot take the first one's offset, because only the clock orders two fills from one backup.
+
+**Tests.** `TestRollbackToTheTimeOfAFillIsRefusedUntilItsLossIsAccepted`, `TestLateWitnessRevealsARollbackToTheTimeOfAFill`; `TestSecondFillIsNoRollbackOfTheFirst` covers the legitimate case. `TestRecoveryAfterAClockStepDoesNotPassForLost`. `TestWorkersWithoutProofsRevealARollbackToTheTimeOfAFill` and `TestRollbackToAFillIsRefusedAfterALossOnAnEarlierClock` are expected to fail.

@@ -35,11 +35,14 @@ func (m *Manager) beginEpochAfterLoss(state *placement.State, knownEpoch, lastKn
 // beginNextEpoch is for a recovery that accepts no loss. lostEpoch is that of a node, or zero.
 func (m *Manager) beginNextEpoch(state *placement.State, archivedEpoch, lostEpoch uint64) error {
 	epoch, current := max(archivedEpoch, lostEpoch, m.readLastEpoch(state.ClusterID()))+1, state.Catalog()
-	if len(current.LostHistories()) == 0 {
+	losses := current.LostHistories()
+	if len(losses) == 0 {
 		return state.BeginRecovery(epoch, 0)
 	}
+	// Catalog.IsLossAcceptedFor attributes an offset below that of the last loss to the lost history, and the clock can be set back.
+	minOffset := min((losses[len(losses)-1].GetNextNumber()+1)%(1<<nodeprotocol.EpochShift), maxNumberOffset)
 	extendsLoss := lostEpoch != 0 && current.IsRecoveringFromLoss()
-	err := state.BeginRecoveryAt(computeFirstNumber(epoch, m.process.ReadMedianClock()), 0)
+	err := state.BeginRecoveryAt(max(computeFirstNumber(epoch, m.process.ReadMedianClock()), epoch<<nodeprotocol.EpochShift+minOffset), 0)
 	if err == nil && extendsLoss {
 		current.ExtendLostHistory()
 	}
