@@ -267,18 +267,39 @@ func startLoad(t *testing.T, call loadCall, concurrency int, expectedOutcome str
 	}, testTimeout, 10*time.Millisecond)
 }
 
+// newClientFrom returns a client with the address 127.0.0.host, by which a gateway identifies it.
+func newClientFrom(host byte) *http.Client {
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
+	return &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true, DisableCompression: true}, Timeout: testTimeout}
+}
+
+// prepareOtherClients returns a function that requires three puts of another publisher, and six queries of 127.0.0.2 at gatewayURL, to succeed.
+func (w workspace) prepareOtherClients(gatewayURL string) (requireService func(w workspace)) {
+	w.runCommand("dataset create other")
+	w.runCommand("token create --role publisher --name other --dataset other --output other")
+	otherClient, key := newClientFrom(2), 0
+	return func(w workspace) {
+		for range 3 {
+			key++
+			rows := buildRows(key, key+1, 1)
+			w.writeFile("other.jsonl", rows)
+			put := runJSONCommand[struct{ Snapshot uint64 }](w, "chunk put other other.jsonl --range %d:%d --wait --timeout 1m --config other/client.yaml", key, key+1)
+			// The filter needs the processors and the memory that the scans of a load use.
+			for _, selection := range []string{fmt.Sprint("from=", key), fmt.Sprint("where=key:", key)} {
+				url := fmt.Sprintf("%s/v1/datasets/other/rows?min_snapshot=%d&%s", gatewayURL, put.Snapshot, selection)
+				require.Equal(w.t, "200 "+rows, readOutcome(otherClient.Get(url)), selection)
+			}
+		}
+	}
+}
+
 func TestOtherClientsAreServedDuringEachLoad(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "3", "--gateways", "1")
 	for _, limited := range append(dev.listNodes("scheduler"), dev.listNodes("gateway")...) {
 		require.NoError(t, unix.Prlimit(limited.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: 3 << 30, Max: 3 << 30}, nil))
 	}
-	w.runCommand("dataset create other")
-	w.runCommand("token create --role publisher --name other --dataset other --output other")
-	// A gateway identifies a client by its address.
-	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-	otherClient := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}, Timeout: testTimeout}
-	key := 0
+	requireService := w.prepareOtherClients(dev.getNode("gateway-1").URL)
 	for _, load := range isolationLoads {
 		t.Run(load.name, func(t *testing.T) {
 			c := isolationCluster{workspace: w, dev: dev, gateway: dev.getNode("gateway-1"), dataset: load.name}
@@ -287,17 +308,7 @@ func TestOtherClientsAreServedDuringEachLoad(t *testing.T) {
 			c.runCommand("token create --role publisher --name %s --dataset %[1]s --output %[1]s", c.dataset)
 			c.publisher = loadCredentials(t, c.getPath(c.dataset))
 			startLoad(t, load.prepare(c), load.concurrency, load.expectedOutcome)
-			for range 3 {
-				key++
-				rows := buildRows(key, key+1, 1)
-				c.writeFile("other.jsonl", rows)
-				put := runJSONCommand[struct{ Snapshot uint64 }](c.workspace, "chunk put other other.jsonl --range %d:%d --wait --timeout 1m --config other/client.yaml", key, key+1)
-				// The filter needs the processors and the memory that the scans of a load use.
-				for _, selection := range []string{fmt.Sprint("from=", key), fmt.Sprint("where=key:", key)} {
-					url := fmt.Sprintf("%s/v1/datasets/other/rows?min_snapshot=%d&%s", c.gateway.URL, put.Snapshot, selection)
-					require.Equal(t, "200 "+rows, readOutcome(otherClient.Get(url)), selection)
-				}
-			}
+			requireService(c.workspace)
 			for _, running := range dev.Nodes {
 				require.NoError(t, unix.Kill(running.PID, 0), "%s has exited", running.Name)
 			}
