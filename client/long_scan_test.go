@@ -134,3 +134,27 @@ func TestKeepAliveMarkersAreRemovedAtAnyReadBoundary(t *testing.T) {
 		}
 	}
 }
+
+// A gateway of v0.4.0, or a proxy that buffers, delivers no markers.
+func TestScanWithoutKeepAliveMarkersOutlastsTheStallTimeoutOfACopy(t *testing.T) {
+	t.Parallel()
+	const attemptTimeout = 400 * time.Millisecond
+	client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/healthz" {
+			return
+		}
+		response.Header().Set("Chunksched-Snapshot", "5")
+		_, _ = io.WriteString(response, sortedRows[:5])
+		_ = http.NewResponseController(response).Flush()
+		ctxtime.Sleep(request.Context(), 30*attemptTimeout)
+		_, _ = io.WriteString(response, sortedRows[5:])
+	})
+	client.config.AttemptTimeout = attemptTimeout
+	answer, err := client.QueryRows(t.Context(), Query{Dataset: "blocks", Where: []string{"key:1"}})
+	require.NoError(t, err)
+	defer answer.Close()
+	assert.GreaterOrEqual(t, answer.stallTimeout, 100*attemptTimeout)
+	rows, err := io.ReadAll(answer)
+	require.NoError(t, err)
+	assert.Equal(t, sortedRows, string(rows))
+}

@@ -11,22 +11,28 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// countMarks counts the workers' marks that have field. The directory marks is their RUNTIME_DIRECTORY.
+func (w workspace) countMarks(marks, field string) int {
+	paths, err := filepath.Glob(filepath.Join(marks, "*", "*.witness"))
+	require.NoError(w.t, err)
+	return len(slices.DeleteFunc(paths, func(path string) bool {
+		content, _ := os.ReadFile(path)
+		return !bytes.Contains(content, []byte(`"`+field+`"`))
+	}))
+}
+
+func (w workspace) waitForVotes(dev *devCluster, marks string) {
+	waitUntil(w.t, "each worker votes", func() bool {
+		return w.countMarks(marks, "has_lease") == len(dev.listNodes("worker")) && w.getArchiveStatus().UnarchivedRecords == 0
+	})
+}
+
 // killArchiveStore returns once the outage has reached every worker, whose RUNTIME_DIRECTORY is marks.
 func (w workspace) killArchiveStore(dev *devCluster, marks string) {
-	countMarks := func(field string) int {
-		paths, err := filepath.Glob(filepath.Join(marks, "*", "*.witness"))
-		require.NoError(w.t, err)
-		return len(slices.DeleteFunc(paths, func(path string) bool {
-			content, _ := os.ReadFile(path)
-			return !bytes.Contains(content, []byte(`"`+field+`"`))
-		}))
-	}
+	w.waitForVotes(dev, marks)
 	workerCount := len(dev.listNodes("worker"))
-	waitUntil(w.t, "each worker votes", func() bool {
-		return countMarks("has_lease") == workerCount && w.getArchiveStatus().UnarchivedRecords == 0
-	})
 	killNode(w.t, dev.getNode("origin"))
-	waitUntil(w.t, "each worker has an extended lease", func() bool { return countMarks("extended_lease_nanoseconds") == workerCount })
+	waitUntil(w.t, "each worker has an extended lease", func() bool { return w.countMarks(marks, "extended_lease_nanoseconds") == workerCount })
 }
 
 func TestEveryProcessRestartsInAnOutageOfTheArchive(t *testing.T) {

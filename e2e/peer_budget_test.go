@@ -62,23 +62,37 @@ func (r *meteredRelay) serve(listener net.Listener, target string, isArmed <-cha
 
 func TestDownloadFromAPeerKeepsBothBudgets(t *testing.T) {
 	const cycle, cycleBudget, rowCount = 200 * time.Millisecond, 40_000, 30_000
-	for _, limitedRole := range []string{"sender", "receiver"} {
-		t.Run(limitedRole, func(t *testing.T) {
+	for name, test := range map[string]struct {
+		limitedRole       string
+		heartbeatInterval time.Duration
+		// With killsAtOnce, the workers have no extended lease, so the sender must return within ten heartbeat intervals.
+		killsAtOnce bool
+	}{
+		"sender":             {"sender", time.Second, false},
+		"receiver":           {"receiver", time.Second, false},
+		"all killed at once": {"sender", 4 * time.Second, true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)
 			marks := w.getPath("marks")
 			w.environment = []string{"RUNTIME_DIRECTORY=" + marks}
-			dev := w.startDev("--workers", "2", "--gateways", "1", "--set", "heartbeat_interval=1s,cycle="+cycle.String())
+			dev := w.startDev("--workers", "2", "--gateways", "1", "--set", "heartbeat_interval="+test.heartbeatInterval.String()+",cycle="+cycle.String())
 			w.runCommand("dataset create events --replicas 2")
 			w.putRows(rowCount, 0)
 			receiver, sender, expected := dev.getNode("worker-1"), dev.getNode("worker-2"), buildRows(0, rowCount, 0)
-			w.killArchiveStore(dev, marks)
+			if test.killsAtOnce {
+				w.waitForVotes(dev, marks)
+				killNode(t, dev.getNode("origin"))
+			} else {
+				w.killArchiveStore(dev, marks)
+			}
 			for _, stopped := range []node{dev.getNode("gateway-1"), receiver, sender} {
 				killNode(t, stopped)
 			}
 			require.NoError(t, os.RemoveAll(receiver.DataDirectory))
-			time.Sleep(4 * time.Second) // The leader's last evidence expires.
+			time.Sleep(4 * test.heartbeatInterval) // The leader's last evidence expires.
 
-			budgets := map[string]string{"sender": "100MB/s", "receiver": "100MB/s", limitedRole: "200kB/s"}
+			budgets := map[string]string{"sender": "100MB/s", "receiver": "100MB/s", test.limitedRole: "200kB/s"}
 			relay, listener, isArmed := &meteredRelay{}, listenOnLoopback(t), make(chan struct{})
 			go relay.serve(listener, getAddress(sender), isArmed)
 			w.startNode(&sender, "--advertise-address", listener.Addr().String(), "--download-budget", budgets["sender"])

@@ -28,7 +28,7 @@ func TestOneChangeAnswersTenThousandFollowersWithinASecond(t *testing.T) {
 		return
 	}
 	if os.Getenv("CHUNKSCHED_FOLLOWERS") != "1" {
-		t.Skip("it needs an idle machine; set CHUNKSCHED_FOLLOWERS=1")
+		t.Skip("it must run alone; set CHUNKSCHED_FOLLOWERS=1")
 	}
 	cluster := fakecluster.New(t, nil)
 	since := cluster.PutChunks(0, 10)
