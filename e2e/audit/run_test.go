@@ -111,6 +111,8 @@ func (c *cluster) correctUnreachableChunk(random *rand.Rand) {
 				defer c.signalNode(holder, syscall.SIGCONT)
 			}
 			p := c.prepareChange(&submission{From: target.Start, To: target.End}, target.End)
+			// The leader can count the replaced rows neither in the hidden object nor at the paused holders.
+			p.request["allowShrink"] = true
 			id := c.submitChange(p, time.Second)
 			ctx, cancel := context.WithTimeout(c.ctx, 2*initialMaxQuery)
 			var waiter sync.WaitGroup
