@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
-	"slices"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -15,18 +18,28 @@ func TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "1", "--gateways", "1", "--set", "heartbeat_interval=300ms", "--set", "grace_window=3s", "--set", "max_query_duration="+maxQueryDuration.String())
 	w.runCommand("dataset create events --replicas 1")
-	snapshot := w.putRows(10, 1)
-	w.putRows(10, 2)
+	// The answer exceeds the socket buffers, so a query runs until its deadline unless the client reads.
+	const keyCount = 1_200_000
+	snapshot := w.putRows(keyCount, 1)
+	paths, err := filepath.Glob(filepath.Join(dev.getNode("worker-1").DataDirectory, "chunks", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	w.putRows(keyCount, 2)
 	url := fmt.Sprintf("%s/v1/datasets/events/rows?allow_stale=true&snapshot=%d", dev.getNode("gateway-1").URL, snapshot)
 	var lastAcceptedAt time.Time
+	var runningBody io.Closer = http.NoBody
+	defer func() { runningBody.Close() }()
 	waitUntil(t, "the replaced copy is deleted", func() bool {
 		startedAt := time.Now()
-		if response, err := httpClient.Get(url); err == nil {
-			if response.Body.Close(); response.StatusCode == http.StatusOK {
-				lastAcceptedAt = startedAt
+		if response, err := httpClient.Get(url); err == nil { //nolint:bodyclose // It becomes endedBody or runningBody.
+			var endedBody io.Closer = response.Body
+			if response.StatusCode == http.StatusOK {
+				lastAcceptedAt, runningBody, endedBody = startedAt, response.Body, runningBody
 			}
+			endedBody.Close()
 		}
-		return !slices.Contains(readCopies(dev.getNode("worker-1")), buildRows(0, 10, 1))
+		_, err := os.Stat(paths[0])
+		return errors.Is(err, os.ErrNotExist)
 	})
 	require.False(t, lastAcceptedAt.IsZero(), "no query was accepted")
 	require.GreaterOrEqual(t, time.Since(lastAcceptedAt), maxQueryDuration, "the copy was deleted within max_query_duration of an accepted query")

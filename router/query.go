@@ -90,17 +90,22 @@ func (q *Query) Snapshot() *Snapshot { return q.snapshot }
 // It is for the chunks of Snapshot.ChunksAsOf, and must precede all reads.
 func (q *Query) IncludeReplicasOf(number uint64) { q.asOf = number }
 
-// RetainSnapshot makes workers keep the chunks of the earlier snapshot number until Deadline, even if their retention
-// ends sooner, provided that the router reaches the schedulers. It returns false if number has left the history.
-func (q *Query) RetainSnapshot(number uint64) bool {
-	return q.snapshot.HasHistory(number) && q.router.selector.RecordHistoryRead(number, q.deadline)
+// RetainSnapshot makes workers keep the chunks of the earlier snapshot number until Deadline or the call of release, even
+// if their retention ends sooner, provided that the router reaches the schedulers. isRetained is false if number has left the history.
+func (q *Query) RetainSnapshot(number uint64) (release func(), isRetained bool) {
+	if !q.snapshot.HasHistory(number) {
+		return func() {}, false
+	}
+	return q.router.selector.RecordHistoryRead(number, q.deadline)
 }
 
 // RetainChunk is RetainSnapshot for one chunk of the pinned snapshot, which can outlast the history at a recovery.
-func (q *Query) RetainChunk(chunk *Chunk) {
-	if chunk.ReplacedAt != 0 {
-		q.router.selector.RecordHistoryRead(chunk.ReplacedAt-1, q.deadline)
+func (q *Query) RetainChunk(chunk *Chunk) (release func()) {
+	if chunk.ReplacedAt == 0 {
+		return func() {}
 	}
+	release, _ = q.router.selector.RecordHistoryRead(chunk.ReplacedAt-1, q.deadline)
+	return release
 }
 
 // IsStale reports whether, at Pin, the router could not tell that the snapshot

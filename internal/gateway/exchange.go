@@ -59,6 +59,8 @@ type exchange struct {
 	exactSnapshot uint64
 	allowStale    bool
 	query         *router.Query
+	// releaseSnapshot is the result of Query.RetainSnapshot, or nil.
+	releaseSnapshot func()
 	// slot is valid once isAdmitted is set.
 	slot       admission.Slot
 	isAdmitted bool
@@ -116,6 +118,9 @@ func (e *exchange) admitRead(class admission.Class, firstVersion uint64) error {
 func (e *exchange) IsBlocked() bool { return e.server.router.IsVersionBlocked(e.firstVersion) }
 
 func (e *exchange) releaseSlots() {
+	if e.releaseSnapshot != nil {
+		e.releaseSnapshot()
+	}
 	if e.bufferBytes > 0 {
 		e.server.memory.RemoveBytes(listScopes(bufferScope, e.client), e.bufferBytes)
 	}

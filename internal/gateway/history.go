@@ -21,7 +21,8 @@ func (e *exchange) pinExactSnapshot() error {
 	if err := e.pinSnapshot(number); err != nil {
 		return err
 	}
-	if !e.query.RetainSnapshot(number) {
+	var isRetained bool
+	if e.releaseSnapshot, isRetained = e.query.RetainSnapshot(number); !isRetained {
 		return newProblem(codeSnapshotExpired, "snapshot %d is not in the history, which is complete from snapshot %d on; discard what was read from it, and start again", number, e.query.Snapshot().HistoryStart())
 	}
 	e.exactSnapshot = number

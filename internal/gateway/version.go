@@ -67,7 +67,8 @@ func serveVersion(e *exchange) error {
 	if err != nil || length == 0 || e.request.Method == http.MethodHead {
 		return err
 	}
-	e.query.RetainChunk(chunk)
+	releaseChunk := e.query.RetainChunk(chunk)
+	defer releaseChunk()
 	if err := e.admitRead(admission.ClassifySize(length), chunk.Version); err != nil {
 		return err
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** A gateway accepts N until the replaced versions are deleted, and the retention includes the time that running queries need.
 
-**Fix.** Each gateway reports the oldest snapshot that it may read: the start of its history, or that of an accepted query whose deadline has not passed. The leader drops an expired version's copies once all reports have passed it, or after one more retention. The state machine is unchanged.
+**Fix.** Each gateway reports the oldest snapshot that it may read: the start of its history, or that of a running query. The leader drops an expired version's copies once all reports have passed it, or after one more retention. The state machine is unchanged.
 
 | other option | outcome |
 | --- | --- |

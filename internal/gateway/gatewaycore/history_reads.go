@@ -1,7 +1,6 @@
 package gatewaycore
 
 import (
-	"cmp"
 	"maps"
 	"sync"
 	"time"
@@ -9,31 +8,36 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 )
 
-// deadlinesPerQueryDuration bounds the entries of historyReads, whose deadlines are rounded up.
-const deadlinesPerQueryDuration = 16
+// historyRead is a running query of the earlier snapshot number.
+type historyRead struct {
+	number   uint64
+	deadline time.Duration
+}
 
 // historyReads holds the earlier snapshots that queries read, whose replaced versions
 // can expire before those queries end. It is safe for concurrent use.
 type historyReads struct {
-	mutex            sync.Mutex
-	oldestByDeadline map[time.Duration]uint64
+	mutex   sync.Mutex
+	running map[*historyRead]struct{}
 	// isReleased is true after Core.ReleaseHistory.
 	isReleased bool
 }
 
-// RecordHistoryRead asks the schedulers to keep the copies of the snapshot number until deadline. It
-// returns false if that has left the newest snapshot's history, so that the request may come too late.
-func (s *Selector) RecordHistoryRead(number uint64, deadline time.Duration) bool {
-	step := max(s.Snapshot().Settings().MaxQueryDuration/deadlinesPerQueryDuration, 1)
-	deadline = deadline.Truncate(step) + step
-	h := &s.historyReads
+// RecordHistoryRead asks the schedulers to keep the copies of the snapshot number until deadline, or until release is
+// called. isRetained is false if number has left the newest snapshot's history, so that the request may come too late.
+func (s *Selector) RecordHistoryRead(number uint64, deadline time.Duration) (release func(), isRetained bool) {
+	h, read := &s.historyReads, &historyRead{number, deadline}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.oldestByDeadline == nil {
-		h.oldestByDeadline = map[time.Duration]uint64{}
+	if h.running == nil {
+		h.running = map[*historyRead]struct{}{}
 	}
-	h.oldestByDeadline[deadline] = min(cmp.Or(h.oldestByDeadline[deadline], number), number)
-	return !h.isReleased && s.Snapshot().HasHistory(number)
+	h.running[read] = struct{}{}
+	return func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		delete(h.running, read)
+	}, !h.isReleased && s.Snapshot().HasHistory(number)
 }
 
 // ReleaseHistory follows the last query. It reports that no snapshot is readable, and returns that report's sequence.
@@ -58,10 +62,10 @@ func (h *historyReads) findOldestReadable(newest *snapshot.Snapshot, now time.Du
 	if h.isReleased {
 		return 0
 	}
-	maps.DeleteFunc(h.oldestByDeadline, func(deadline time.Duration, _ uint64) bool { return deadline < now })
+	maps.DeleteFunc(h.running, func(read *historyRead, _ struct{}) bool { return read.deadline < now })
 	oldest := newest.FindOldestRetained()
-	for _, number := range h.oldestByDeadline {
-		oldest = min(oldest, number)
+	for read := range h.running {
+		oldest = min(oldest, read.number)
 	}
 	return oldest
 }

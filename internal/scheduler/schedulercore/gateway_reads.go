@@ -15,20 +15,26 @@ import (
 type silentRead struct {
 	oldestReadable uint64
 	endsAt         time.Duration
+	// tracker is nil for the reads that an earlier leader has recorded.
+	tracker *gatewayTracker
 }
 
-// addSilentRead drops the entries that added covers.
 func (t *gatewayTable) addSilentRead(added silentRead) {
 	if added.oldestReadable != 0 {
-		isCovered := func(read silentRead) bool {
-			return read.oldestReadable >= added.oldestReadable && read.endsAt <= added.endsAt
-		}
-		t.silentReads = append(slices.DeleteFunc(t.silentReads, isCovered), added)
+		t.silentReads = append(t.silentReads, added)
 	}
 }
 
 func (l *leader) recordSilentRead(tracker *gatewayTracker, now time.Duration) {
-	l.gateways.addSilentRead(silentRead{l.getOldestReadable(tracker, now), tracker.heardAt + l.state.Retention()})
+	l.gateways.addSilentRead(silentRead{l.getOldestReadable(tracker, now), tracker.heardAt + l.state.Retention(), tracker})
+}
+
+// removeSilentRead applies to a process that has returned, because its newer report covers all its queries.
+func (t *gatewayTable) removeSilentRead(report *pb.GatewayReport) {
+	t.silentReads = slices.DeleteFunc(t.silentReads, func(read silentRead) bool {
+		tracker := read.tracker
+		return tracker != nil && tracker.hasReported && tracker.name == report.GetName() && report.GetSequence()-tracker.sequence <= maxSequenceGap
+	})
 }
 
 // mergeSilentReads forgets the reads that have ended, and returns one that covers the others.
@@ -36,7 +42,7 @@ func (t *gatewayTable) mergeSilentReads(now time.Duration) silentRead {
 	t.silentReads = slices.DeleteFunc(t.silentReads, func(read silentRead) bool { return read.endsAt <= now })
 	merged := silentRead{endsAt: now}
 	for _, read := range t.silentReads {
-		merged = silentRead{selectOldest(merged.oldestReadable, read.oldestReadable), max(merged.endsAt, read.endsAt)}
+		merged.oldestReadable, merged.endsAt = selectOldest(merged.oldestReadable, read.oldestReadable), max(merged.endsAt, read.endsAt)
 	}
 	return merged
 }

@@ -51,7 +51,7 @@ type gatewayTracker struct {
 }
 
 func (t *gatewayTable) initialize(core *Core, now time.Duration) {
-	t.addSilentRead(silentRead{core.timers.GetSilentOldestReadable(), now + time.Duration(core.timers.GetSilentReadMilliseconds())*time.Millisecond})
+	t.addSilentRead(silentRead{core.timers.GetSilentOldestReadable(), now + time.Duration(core.timers.GetSilentReadMilliseconds())*time.Millisecond, nil})
 	for _, name := range core.state.Gateways() {
 		processes, _ := t.byName.Get(name)
 		heardAt := resumeTimer(core.timers.GetGatewaySilenceMilliseconds()[formatTimerKey(name, len(processes))], now)
@@ -126,6 +126,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		// A later batch has overtaken this one.
 		return
 	}
+	l.gateways.removeSilentRead(report)
 	tracker.site, tracker.relayAddress = truncateMessage(report.GetSite()), parseRelayAddress(report.GetRelayAddress())
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported, tracker.transferNumber, tracker.oldestReadable = true, report.GetTransferNumber(), report.GetOldestReadable()
