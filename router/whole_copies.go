@@ -152,7 +152,7 @@ func (r *Router) watchJoin(chunk *Chunk) {
 						defer testedWorkers.Delete(worker.ID)
 						test := gatewaycore.TestRead{Worker: worker, Chunk: chunk, KeyField: newest.GetKeyField(chunk), Timeout: newest.Settings().AttemptTimeout()}
 						if r.runTestRead(r.runCtx, test) == gatewaycore.TestPassed {
-							r.selector.RecordJoinedCopy(chunk.Version, worker.ID)
+							r.selector.RecordJoinedCopy(chunk.Version, worker)
 						}
 					})
 				}

@@ -208,7 +208,7 @@ func (c *Core) Receive(update *pb.GatewayUpdate, now time.Duration) {
 	case *pb.GatewayUpdate_Fragment:
 		c.contactAt, c.acknowledgedAt = now, now
 	case *pb.GatewayUpdate_Joins:
-		c.selector.joins.replaceList(message.Joins)
+		c.selector.joins.replaceList(c.head, message.Joins)
 	case *pb.GatewayUpdate_RetiredReplicas:
 		c.selector.retiredReplicas.recordList(c.current, message.RetiredReplicas, now)
 	case *pb.GatewayUpdate_Heartbeat:

@@ -16,27 +16,43 @@ type joinTable struct {
 }
 
 type joiner struct {
-	id         uint32
-	isComplete bool
+	id uint32
+	// holderName is empty until the copy is complete. A recovery may give id to a worker of another name.
+	holderName string
 }
 
-func (t *joinTable) replaceList(list *pb.JoinList) {
+func (t *joinTable) replaceList(current *snapshot.Snapshot, list *pb.JoinList) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	joiners := map[uint64][]joiner{}
 	for _, join := range list.GetJoins() {
 		for _, id := range join.GetHolders() {
-			joiners[join.GetVersion()] = append(joiners[join.GetVersion()], joiner{id, true})
+			entry := joiner{id: id}
+			if worker := current.Worker(id); worker != nil {
+				entry.holderName = worker.Name
+			}
+			joiners[join.GetVersion()] = append(joiners[join.GetVersion()], entry)
 		}
 		for _, id := range join.GetWorkers() {
 			if slices.Contains(join.GetHolders(), id) {
 				continue
 			}
-			isComplete := slices.Contains(t.joiners[join.GetVersion()], joiner{id, true})
-			joiners[join.GetVersion()] = append(joiners[join.GetVersion()], joiner{id, isComplete})
+			entry := joiner{id: id}
+			if previous := t.findJoiner(join.GetVersion(), id); previous != nil {
+				entry = *previous
+			}
+			joiners[join.GetVersion()] = append(joiners[join.GetVersion()], entry)
 		}
 	}
 	t.joiners = joiners
+}
+
+// findJoiner needs the mutex, and returns nil if the list lacks the worker.
+func (t *joinTable) findJoiner(version uint64, id uint32) *joiner {
+	if index := slices.IndexFunc(t.joiners[version], func(entry joiner) bool { return entry.id == id }); index >= 0 {
+		return &t.joiners[version][index]
+	}
+	return nil
 }
 
 // ListJoiners returns the workers whose whole copy of a version in parts is known to be complete, and those that are building one.
@@ -47,7 +63,7 @@ func (s *Selector) ListJoiners(version uint64) (complete, incomplete []*snapshot
 	for _, entry := range s.joins.joiners[version] {
 		switch worker := newest.Worker(entry.id); {
 		case worker == nil || newest.IsRevoked(worker.Name):
-		case entry.isComplete:
+		case entry.holderName == worker.Name:
 			complete = append(complete, worker)
 		default:
 			incomplete = append(incomplete, worker)
@@ -57,10 +73,10 @@ func (s *Selector) ListJoiners(version uint64) (complete, incomplete []*snapshot
 }
 
 // RecordJoinedCopy makes the worker a replica of the version, for as long as the schedulers name it.
-func (s *Selector) RecordJoinedCopy(version uint64, workerID uint32) {
+func (s *Selector) RecordJoinedCopy(version uint64, worker *snapshot.Worker) {
 	s.joins.mutex.Lock()
 	defer s.joins.mutex.Unlock()
-	if index := slices.Index(s.joins.joiners[version], joiner{id: workerID}); index >= 0 {
-		s.joins.joiners[version][index].isComplete = true
+	if entry := s.joins.findJoiner(version, worker.ID); entry != nil {
+		entry.holderName = worker.Name
 	}
 }
