@@ -35,18 +35,23 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 - The fence and recoveries: `TestRecoveryPublishesNoCorrectionWithoutAHolder`, `TestNodesRestartWithoutTheArchive`, `TestRepairsAndDrainsResumeAfterAllWorkersRestartedWithoutTheArchive`, `TestRewindWithinAnOutageOfTheArchiveReusesNoNumber`, `TestRebootAtAnAbandonedArchiveLosesNoChange`, `TestDiskThatNeverKnewTheArchiveKeepsItsLog`, `TestUnmountedDirectoryNeverBecomesTheArchive`, `TestArchiveWithoutAPointerIsRefusedUntilTheLeaderRedirectsIt`, `TestAcceptedRollbackProtectsItsBackupAndRefusesItsBases`, `TestReturningWorkerStopsAClusterThatAWrongArchiveHasStarted`.
 - Formats and gateways: `TestUndoingARestoreReturnsTheFormat`, `TestUndoPublishesNoObjectThatWasOverwrittenWithTheSameSize` (replaces `TestRevertedObjectIsHashedAgain`), `TestQueryOfSeveralChunksOutlastsTheLossOfALaterOnesSpareCopy` and `TestTricklingEnginesEndInATimeout` (both replacements), `TestParsedFiltersOfConcurrentQueriesAreLimited`, `TestRoutingEntryStatesItsFormerKeyFields` (renamed), the tests of an exact snapshot after a recreation.
 - These asserted a defect, and were replaced: `TestRestoreOntoFullDisksKeepsServingUntilThereIsSpace` (by `TestRestoreOntoFullDisksProceedsInSteps` and `TestRestoreThatFitsInNoStepKeepsServingUntilThereIsSpace`), `TestDrainWaitsForASecondOperator`, `TestDrainEndsOnceTheMigrationDoes`, `TestStallBeyondRepairDelaysIsRepeatedOnIdleWorkers`, `TestSchedulerEndsCredentialsByItsOwnClockUntilItHasReachedTwoOthers`, `TestTokenLifetimeCountsFromTheClockOfItsCreator`, and the case "serves half" of the test reads (each by an expected failure, and a test of the rest).
-
-## Not yet read by another
-
 - `TestRewindWithoutAnyWitnessServesNoOldVersion` removes the workers' archive proofs, which would make them witnesses.
 - `checkListing` of `internal/lab/checker`, and `TestRulesApplyToEachPart`, expect the holders of all parts.
 - `TestFirstDownloadOfAFillOutlastsNoGatewayLease` asserts a renewed lease and a fill that still waits, instead of the end of the fill.
 - `TestKeyedRepairKeepsALaterFormat` asserts the damaged version, and neither a base nor `force`.
 
+## Not yet read by another
+
+- The restored cases of `TestDownloadFromAPeerKeepsBothBudgets`, `TestEngineAnswers`, `TestThirdEngineAnswersAfterTwoStallOrBreak`, `TestRefusedReadFailsAnAudit` and `TestScanWithoutKeepAliveMarkersOutlastsTheStallTimeoutOfACopy`; `checkJoins` and `mayHaveLostLease` of `e2e/history`.
+
 ## Still eased
 
-- `TestDownloadFromAPeerKeepsBothBudgets` kills the origin again, once both workers vote, and the workers once they have extended leases.
+- `TestDownloadFromAPeerKeepsBothBudgets` kills the origin and the workers at once only with a heartbeat interval of 4 s, since a busy machine could outlast the votes of a shorter one. Its other two cases wait for extended leases. `TestLeasesOutlastALongStopOfAllWorkersTogetherWithTheArchive` is the expected failure for a longer stop.
+- `e2e/history` excuses `stale_snapshot` by the first 2 s after the leader is killed, because its lease is only 4 s. It limits a join to `max_query_duration` plus the faults of the schedulers; the longest took about a third of that.
+- No test demands that a scan without keep-alive markers outlasts 100 attempt timeouts between two rows. Such a client sees the same as in `TestSilentScanEndsIfOnlyOtherGatewaysAreHealthy`, which demands the opposite.
+- `TestPublicationWaitsForTheCommitteeAtMostOneLease` asserts the wait that `TestPublicationWaitsForNoSilentHalfOfTheWorkers` calls a known issue. Without it, the silent half could prove a rewound leader.
 - The open-loop speed rules are only logged under load. The simulator has detours only through schedulers.
+- `fleet-1000-peak` has no comparison of the releases on unpartitioned cores, and the power loss has no run with and without mirrors on one build.
 
 ## Unexplained failures
 

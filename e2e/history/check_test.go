@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 const (
@@ -39,6 +40,7 @@ const (
 	ruleCapacity          = "P7: a worker stays within its capacity"
 	ruleWrongFeed         = "the change feed lists exactly the changed keys"
 	ruleStalledChange     = "P11: no change waits on an idle fleet"
+	ruleStalledJoin       = "P11: a join ends within max_query_duration, apart from faults of the schedulers"
 	rulePermanentPart     = "no part outlives its retention"
 )
 
@@ -78,6 +80,7 @@ func checkHistory(h *history) *checker {
 	c.checkFiles()
 	c.checkBudgets()
 	c.checkFeed()
+	c.checkJoins()
 	c.checkRule(ruleStalledChange, len(h.StalledChanges) == 0, "%v", h.StalledChanges)
 	return c
 }
@@ -164,16 +167,27 @@ func (c *checker) hasSchedulerFault(period interval) bool {
 // mayHaveLostLease reports whether the gateway of r may have had no renewal for graceWindow. Its
 // last one can precede a fault by a heartbeat interval, and by the delays of a busy machine.
 func (c *checker) mayHaveLostLease(r read) bool {
-	const maxRenewalAge = graceWindow / 2
-	return c.mayPreventRenewal(r.Gateway, interval{r.Start - graceWindow, r.End - graceWindow + maxRenewalAge})
+	const maxRenewalAge, maxElectionDuration = graceWindow / 2, 2 * time.Second
+	period := interval{r.Start - graceWindow, r.End - graceWindow + maxRenewalAge}
+	return slices.ContainsFunc(c.Faults, func(f fault) bool {
+		// The record of these two lasts until a correction is served, so it would include any stall of the renewals.
+		switch f.Name {
+		case faultTransferredLeader:
+			return false
+		case faultKilledLeader:
+			f.End = min(f.End, f.Start+maxElectionDuration)
+		}
+		return c.delaysRenewal(f, r.Gateway) && f.overlaps(period)
+	})
+}
+
+func (c *checker) delaysRenewal(f fault, gateway string) bool {
+	return f.Target == gateway && f.Name != faultWithoutWorkers || f.Target == roleScheduler && (f.Name != "archive-outage" || c.lacksUpgradedMajority(f))
 }
 
 // mayPreventRenewal reports whether a fault during period may have kept new snapshots from gateway.
 func (c *checker) mayPreventRenewal(gateway string, period interval) bool {
-	return slices.ContainsFunc(c.Faults, func(f fault) bool {
-		preventsRenewal := f.Target == gateway && f.Name != faultWithoutWorkers || f.Target == roleScheduler && (f.Name != "archive-outage" || c.lacksUpgradedMajority(f))
-		return preventsRenewal && f.overlaps(period)
-	})
+	return slices.ContainsFunc(c.Faults, func(f fault) bool { return c.delaysRenewal(f, gateway) && f.overlaps(period) })
 }
 
 func (c *checker) checkVersionReads() {

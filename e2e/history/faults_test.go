@@ -88,10 +88,10 @@ func injectRandomSteps(c *cluster, random *rand.Rand, members []*node) {
 	group.Wait()
 }
 
-const faultIsolatedLeader = "isolated-leader-returns"
+const faultIsolatedLeader, faultKilledLeader, faultTransferredLeader = "isolated-leader-returns", "leader-killed", "leader-transferred"
 
 var schedulerFaults = []schedulerFault{
-	{"leader-killed", func(c *cluster, _ *rand.Rand, members []*node) {
+	{faultKilledLeader, func(c *cluster, _ *rand.Rand, members []*node) {
 		c.killNodes(members[0])
 		c.publishCorrection()
 		c.startNodes(members[0])
@@ -100,7 +100,7 @@ var schedulerFaults = []schedulerFault{
 	{"leader-isolated", func(c *cluster, _ *rand.Rand, members []*node) {
 		c.holdPartition(isolateFromSchedulers(members[0].name), 3*time.Second)
 	}},
-	{"leader-transferred", func(c *cluster, _ *rand.Rand, members []*node) { c.runCommand("leader transfer %s", members[1].name) }},
+	{faultTransferredLeader, func(c *cluster, _ *rand.Rand, members []*node) { c.runCommand("leader transfer %s", members[1].name) }},
 	{"one-emptied", emptySchedulers(1)},
 	{"two-emptied", emptySchedulers(2)},
 	{"three-emptied", emptySchedulers(3)},

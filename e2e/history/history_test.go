@@ -102,7 +102,7 @@ func (c *cluster) requireValidHistory() {
 	}
 	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload, ruleWrongFeed, ruleWrongSnapshot, ruleWrongEngineAnswer}
 	if c.hasRewrites {
-		rules = append(rules, ruleWrongRange, ruleWrongParquet, ruleMixedTables, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, splitVersionCount, splitEngineReadCount)
+		rules = append(rules, ruleWrongRange, ruleWrongParquet, ruleMixedTables, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, ruleStalledJoin, splitVersionCount, splitEngineReadCount)
 		assert.Positive(c.t, c.forgeryCount.Load(), "forged responses")
 		c.t.Logf("forged %d responses, %d of them in frames and %d in tunnels; broke %d engine answers; relayed %d bytes to peers",
 			c.forgeryCount.Load(), c.forgedFrameCount.Load(), c.forgedTunnelCount.Load(), c.brokenEngineAnswerCount.Load(), c.relayedUploadBytes.Load())

@@ -20,6 +20,7 @@ type holderListing struct {
 	Dataset  string
 	Snapshot uint64
 	Chunks   []heldChunk
+	At       time.Duration
 }
 
 type heldChunk struct {
@@ -48,7 +49,7 @@ func (c *cluster) recordHolders(gateway *node, previous map[string][]heldChunk) 
 	versions, _ := c.listVersions(gateway, true)
 	listings := map[string]holderListing{}
 	for _, v := range versions {
-		listings[v.dataset] = holderListing{v.dataset, v.snapshot, append(listings[v.dataset].Chunks, heldChunk{v.listedChunk, v.Replicas, v.Parts})}
+		listings[v.dataset] = holderListing{v.dataset, v.snapshot, append(listings[v.dataset].Chunks, heldChunk{v.listedChunk, v.Replicas, v.Parts}), c.getTime()}
 	}
 	for dataset, listing := range listings {
 		if !reflect.DeepEqual(previous[dataset], listing.Chunks) {

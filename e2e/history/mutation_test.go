@@ -42,7 +42,7 @@ func (h *history) addRead(second int, snapshot uint64, jobID int) *read {
 // addHolders records a listing of the first slot.
 func (h *history) addHolders(version, snapshot uint64, workers ...string) *heldChunk {
 	chunks := []heldChunk{{listedChunk: listedChunk{End: slotKeys, Version: version, SHA256: "hash"}, Replicas: workers}}
-	h.HolderListings = append(h.HolderListings, holderListing{"events", snapshot, chunks})
+	h.HolderListings = append(h.HolderListings, holderListing{"events", snapshot, chunks, time.Duration(snapshot) * time.Second})
 	return &chunks[0]
 }
 

@@ -26,10 +26,11 @@ func (h *history) failEngineRead(skipsAgreement bool, byteCount int) {
 	r.SkipsAgreement, r.Read.Failure, r.ByteCount, r.Hash = skipsAgreement, "unexpected EOF", byteCount, hashBytes(answer[:byteCount])
 }
 
-// splitChunk places the first slot in two parts, with whole copies at wholeHolders.
+// splitChunk places the first slot in two parts until snapshot 30, with whole copies at wholeHolders.
 func (h *history) splitChunk(wholeHolders ...string) {
 	h.HolderListings = nil
 	h.addHolders(1, 10, "worker-1", "worker-2", "worker-3", "worker-4").Parts = []listedPart{{[]string{"worker-1", "worker-2"}}, {[]string{"worker-3", "worker-4"}}}
+	h.HolderListings = append(h.HolderListings, holderListing{Dataset: "events", Snapshot: 30, At: 30 * time.Second})
 	for _, worker := range wholeHolders {
 		h.WholeCopies = append(h.WholeCopies, wholeCopy{Worker: worker, SHA256: "hash"})
 	}
@@ -162,6 +163,16 @@ func TestExcusesOfFailedReadsHideNoViolation(t *testing.T) {
 		{"lease that has had time to end", ruleFailedQuery, func(h *history, isViolated bool) {
 			if isViolated {
 				h.Faults[0].Start = 59 * time.Second
+			}
+		}},
+		{"lease during a leader transfer", ruleFailedQuery, func(h *history, isViolated bool) {
+			if isViolated {
+				h.Faults[0].Name = faultTransferredLeader
+			}
+		}},
+		{"lease after the election of a new leader", ruleFailedQuery, func(h *history, isViolated bool) {
+			if h.Faults[0].Name = faultKilledLeader; isViolated {
+				h.Faults[0].Start = 53 * time.Second
 			}
 		}},
 		{"lease that has had no time to be renewed", ruleFailedQuery, func(h *history, isViolated bool) {
