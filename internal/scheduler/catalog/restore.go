@@ -55,9 +55,16 @@ func (c *Catalog) ListRollbackDatasets(rollback Rollback) []string {
 	return slices.Compact(names)
 }
 
-// ListRestoredVersions returns the visible versions of the backup's dataset whose contents are not visible now.
+// ListRestoredVersions returns the visible versions of the backup's dataset whose contents are not visible now,
+// or whose URL differs and has a lost stamp.
 func (c *Catalog) ListRestoredVersions(rollback Rollback, name string) []Version {
-	return listDifferingVersions(rollback.Backup.Dataset(name), c.Dataset(name))
+	former, dataset := rollback.Backup.Dataset(name), c.Dataset(name)
+	restored := listDifferingVersions(former, dataset)
+	if !dataset.IsZero() {
+		moved := slices.DeleteFunc(c.listLostStamps(former, dataset).adds, func(version Version) bool { return version == dataset.findTwin(version) })
+		restored = append(restored, moved...)
+	}
+	return restored
 }
 
 // listDifferingVersions returns the visible versions of dataset that have no twin in other. Either may be zero.
@@ -131,7 +138,7 @@ func (c *Catalog) resolveRollbackSteps(rollback Rollback, dataset Dataset, steps
 }
 
 func (c *Catalog) listRestorableContents(rollback Rollback, dataset Dataset) contents {
-	whole := contents{adds: c.ListRestoredVersions(rollback, dataset.name)}
+	whole := contents{adds: listDifferingVersions(rollback.Backup.Dataset(dataset.name), dataset)}
 	for _, version := range slices.Concat(whole.adds, listDifferingVersions(dataset, rollback.Backup.Dataset(dataset.name))) {
 		whole.replace = append(whole.replace, version.getKeys())
 	}
@@ -185,8 +192,11 @@ func (c *Catalog) listLostStamps(former, dataset Dataset) (lost contents) {
 	lost.replace = joinRanges(emptyKeys)
 	for version := range former.visible.Values() {
 		if twin := dataset.findTwin(version); !twin.IsZero() && len(listLostKeys(stampedRange{version.getKeys(), version.stamp})) > 0 {
-			// The twin keeps its URL.
-			lost.adds, lost.replace = append(lost.adds, twin), append(lost.replace, version.getKeys())
+			// The stamp refuses the rerun of a lost move, so the backup's URL returns with it.
+			if twin.URL() == version.URL() {
+				version = twin
+			}
+			lost.adds, lost.replace = append(lost.adds, version), append(lost.replace, version.getKeys())
 		}
 	}
 	return lost
