@@ -98,7 +98,7 @@ func (l *leader) explainExtendedLeases(now time.Duration) string {
 func (l *leader) explainFormerLeases(now time.Duration) string {
 	names := l.state.Catalog().Roster().GetExtendedLeaseNames()
 	count := countNames(names, l.hasStoredEpoch)
-	if 2*count >= len(names) || l.state.Catalog().IsRecoveringFromLoss() || now-l.startedAt >= l.state.Retention() {
+	if 2*count >= len(names) || l.state.Catalog().IsEpochFromBackup() || now-l.startedAt >= l.state.Retention() {
 		return ""
 	}
 	return fmt.Sprintf("half of the workers from the archive's last outage, and has %d of %d; their leases end within the retention, or if no scheduler was rewound, run 'chunksched recover'",

@@ -138,7 +138,7 @@ func (l *leader) isArchiveRolledBack() bool {
 func (c *Core) CheckArchiveIsCurrent() error {
 	l := c.leader
 	// The workers that this epoch refuses have not reported their sequences.
-	awaitsSeal := l != nil && l.awaitsHigherEpoch() && !c.state.Catalog().IsRecoveringFromLoss()
+	awaitsSeal := l != nil && l.awaitsHigherEpoch() && !c.state.Catalog().IsEpochFromBackup()
 	switch {
 	case !c.state.IsRestoring():
 		return nil
@@ -148,9 +148,11 @@ func (c *Core) CheckArchiveIsCurrent() error {
 		return catalog.Errorf(catalog.Unavailable, rollbackAdvice)
 	case c.IsLossAccepted():
 	// Only the seal that accepts a loss cannot follow a rollback.
-	case c.state.Catalog().IsRecoveringFromLoss() && !l.awaitsRevocations(l.lastTickAt) && (c.state.Catalog().IsEpochFromBackup() || l.lastTickAt-l.startedAt >= l.getFenceTimeout()),
+	case c.state.Catalog().IsEpochFromBackup() && !l.awaitsRevocations(l.lastTickAt),
 		// A cluster without workers has no majority to wait for, and a running node reports within the timeout.
-		len(l.getRoster()) == 0 && len(l.workers.byName) == 0 && !c.precedesFirstSubmission() && l.lastTickAt-l.startedAt >= l.getFenceTimeout() && !awaitsSeal,
+		// The empty roster of a backup does not show that there are none.
+		len(l.getRoster()) == 0 && len(l.workers.byName) == 0 && !c.precedesFirstSubmission() && !c.state.Catalog().IsRecoveringFromLoss() &&
+			l.lastTickAt-l.startedAt >= l.getFenceTimeout() && !awaitsSeal,
 		l.recovery.hasMajority && l.lastTickAt-l.recovery.majorityAt >= l.getFenceTimeout() && !awaitsSeal:
 		return nil
 	}

@@ -122,8 +122,8 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 	}
 	if !l.recovery.hasMajority {
 		roster := l.getRoster()
-		// The acceptance of a loss includes the waiver.
-		if count := countNames(roster, l.hasLeftFormerEpoch); len(roster) > 0 && 2*count <= len(roster) && !l.state.Catalog().IsRecoveringFromLoss() {
+		// The acceptance of a loss includes the waiver for its own epoch only: that epoch's leader may have published without the archive.
+		if count := countNames(roster, l.hasLeftFormerEpoch); len(roster) > 0 && 2*count <= len(roster) && !l.state.Catalog().IsEpochFromBackup() {
 			if l.isNodeEpochCredible() {
 				return fmt.Sprintf("a majority of the workers, and has %d of %d, because %d have a later epoch from another recovery; if no former scheduler runs, run 'chunksched recover'",
 					count, len(roster), len(l.recovery.refusedWitnesses))
