@@ -18,6 +18,8 @@ var movedPattern = regexp.MustCompile(`^(.+?)=([A-Za-z0-9]+://.*)$`)
 type movedBackend struct {
 	former  location
 	current configuredOrigin
+	// intermediate holds the prefixes between former and current in a chain of moves.
+	intermediate []location
 }
 
 func newMovedOrigin(formerText, currentText string, config SetConfig) (configuredOrigin, error) {
@@ -26,7 +28,7 @@ func newMovedOrigin(formerText, currentText string, config SetConfig) (configure
 		return configuredOrigin{}, err
 	}
 	current, err := newOrigin(currentText, config)
-	return configuredOrigin{former, movedBackend{former, current}}, err
+	return configuredOrigin{former, movedBackend{former: former, current: current}}, err
 }
 
 // followChainedMoves turns A=B into A=C if B=C is configured too.
@@ -37,12 +39,12 @@ func (s *Set) followChainedMoves() error {
 		if !isMoved {
 			continue
 		}
-		if prefix := s.findFinalPrefix(moved); prefix != moved.current.prefix {
+		if prefix, intermediate := s.findFinalPrefix(moved); prefix != moved.current.prefix {
 			current, err := newBackend(prefix, s.config)
 			if err != nil {
 				return fmt.Errorf("invalid origin %q: %w", prefix, err)
 			}
-			resolved[index].backend = movedBackend{moved.former, configuredOrigin{prefix, current}}
+			resolved[index].backend = movedBackend{moved.former, configuredOrigin{prefix, current}, intermediate}
 		}
 	}
 	s.origins = resolved
@@ -51,21 +53,31 @@ func (s *Set) followChainedMoves() error {
 
 // findFinalPrefix follows the moves of first's destination up to a prefix that is listed as an origin, or has not moved.
 // Moves that form a cycle are not followed.
-func (s *Set) findFinalPrefix(first movedBackend) location {
-	prefix := first.current.prefix
+func (s *Set) findFinalPrefix(first movedBackend) (prefix location, intermediate []location) {
+	prefix = first.current.prefix
 	for range s.origins {
 		isListed := slices.ContainsFunc(s.origins, func(origin configuredOrigin) bool { return origin.prefix == prefix && !isMovedBackend(origin.backend) })
 		next, isMoved := s.findLongestPrefix(prefix.join("")).backend.(movedBackend)
-		switch {
-		case isListed || !isMoved:
-			return prefix
-		case prefix.key == next.former.key:
+		if isListed || !isMoved {
+			return prefix, intermediate
+		}
+		intermediate = append(intermediate, prefix)
+		if prefix.key == next.former.key {
 			prefix = next.current.prefix
-		default:
+		} else {
 			prefix = next.relocate(prefix)
 		}
 	}
-	return first.current.prefix
+	return first.current.prefix, nil
+}
+
+// IsMovedThrough reports whether intermediateURL lies between formerURL and its current location in a chain of moves.
+func (s *Set) IsMovedThrough(formerURL, intermediateURL string) bool {
+	former, formerErr := parseLocation(formerURL)
+	intermediate, intermediateErr := parseLocation(intermediateURL)
+	moved, _ := s.findLongestPrefix(former).backend.(movedBackend)
+	return formerErr == nil && intermediateErr == nil &&
+		slices.ContainsFunc(moved.intermediate, func(prefix location) bool { return prefix.contains(intermediate) })
 }
 
 // isRelocated reports whether reads of objectURL go to a moved prefix's current location.

@@ -69,6 +69,11 @@ func (l *Locator) openOtherEnd(current *Archive, archiveURL string) (*Archive, e
 	return l.newArchive(store), nil
 }
 
+// IsMovedThrough reports whether former's origin has moved to that of intermediate, which has moved too.
+func (l *Locator) IsMovedThrough(former, intermediate *Archive) bool {
+	return l.origins.IsMovedThrough(former.URL(), intermediate.URL())
+}
+
 // ListFormerLocations returns the archives that the moves of origins relocate to current.
 // If isEmpty, current is only the first usable store, so the result covers the other configured ones too.
 func (l *Locator) ListFormerLocations(current *Archive, isEmpty bool) (archives []*Archive) {

@@ -20,10 +20,12 @@ const (
 	hangingLocationLifetime = 20 * time.Second
 )
 
-// findUnmovedArchive returns the former location of found if that has a later head, no pointer, and these schedulers'
-// addresses, which a copy of the cluster lacks. Otherwise it returns nil. head is nil if found has no archive.
-// The error means that only a location which does not answer can have the archive, so that no new cluster may start.
-func (m *Manager) findUnmovedArchive(ctx context.Context, found *archive.Archive, head *archive.Head, knownURL string) (_ *archive.Archive, _ *archive.Head, failure error) {
+// findUnmovedArchive returns the latest of found's former locations that have a later head, no pointer, and these schedulers'
+// addresses, which a copy of the cluster lacks. It returns nil if there is none. head is nil if found has no archive.
+// The error means that a location which does not answer may have the archive, so that no new cluster may start,
+// and no earlier location in its chain of moves may be used.
+func (m *Manager) findUnmovedArchive(ctx context.Context, found *archive.Archive, head *archive.Head, knownURL string) (latest *archive.Archive, latestHead *archive.Head, failure error) {
+	failures := map[*archive.Archive]error{}
 	for _, former := range m.archiveLocator.ListFormerLocations(found, head == nil) {
 		if knownURL != former.URL() && (knownURL != "" || head != nil && m.hasCompletedMove(ctx, found)) {
 			continue
@@ -31,15 +33,24 @@ func (m *Manager) findUnmovedArchive(ctx context.Context, found *archive.Archive
 		formerHead, err := m.readFormerHead(ctx, former)
 		if err != nil && !errors.Is(err, archive.ErrNotFound) && head == nil && knownURL == "" && m.expectsFormerArchive() {
 			failure = fmt.Errorf("%s has no archive, and its former location may have it (%s): repair that origin, or if it is lost, give each scheduler --archive", found.URL(), err.Error())
+			failures[former] = failure
 		}
 		if err != nil || formerHead.MovedTo != "" || head != nil && !isLaterHead(formerHead, head) {
 			continue
 		}
-		if hasArchivedAddresses(formerHead, m.getSchedulerAddresses()) {
-			return former, formerHead, nil
+		if (latest == nil || isLaterHead(formerHead, latestHead)) && hasArchivedAddresses(formerHead, m.getSchedulerAddresses()) {
+			latest, latestHead = former, formerHead
 		}
 	}
-	return nil, nil, failure
+	if latest == nil {
+		return nil, nil, failure
+	}
+	for failed, err := range failures {
+		if m.archiveLocator.IsMovedThrough(latest, failed) {
+			return nil, nil, err
+		}
+	}
+	return latest, latestHead, nil
 }
 
 // expectsFormerArchive reports whether the credentials have served a cluster, and no administrator has chosen the store.
