@@ -66,6 +66,16 @@ func (d *dispatcher) isDeferred(reason pb.Reason) bool {
 	return d.Step.MassFailure && !d.State.IsRestoring() && (reason == priority.Repair || reason == priority.Drain || reason == priority.Hot)
 }
 
+// isSpaceReserved reports whether a further copy of version could leave no space for a first copy that a recovery awaits.
+func (d *dispatcher) isSpaceReserved(version placement.Version) bool {
+	if d.Step.FirstCopyBytes == 0 || !d.State.IsRestoring() {
+		return false
+	}
+	// The end of each disk may be too small for a chunk.
+	fragmentedBytes := int64(d.fleet.Usable.Len()) * d.Step.MaxFirstCopyBytes
+	return d.fleet.Operators.TotalFree-d.fleet.GetCharge(version) < d.Step.FirstCopyBytes+fragmentedBytes
+}
+
 func (d *dispatcher) serveQueue(reason pb.Reason) {
 	queue := &d.queues.byReason[reason]
 	var total, resumed blockedWork
@@ -168,6 +178,10 @@ func (d *dispatcher) serveDemand(task *task, reason pb.Reason, freeSeconds float
 		}
 		if hasAssigned && d.queues.canInterleave(version, reason, freeSeconds) {
 			return demandContinues
+		}
+		if len(c.holders)+len(c.incoming) > 0 && d.isSpaceReserved(version) {
+			task.waitingReason = "waiting until each chunk has a first copy, which may need the free space"
+			return demandBlocked
 		}
 		r := d.selector.newRequest(task, &c, getDownloadReason(reason, &c, c.incoming))
 		r.freeSeconds, r.needsOtherOperator = freeSeconds, reason == operatorDeficit

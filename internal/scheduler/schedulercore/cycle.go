@@ -73,7 +73,7 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 			step.Add(&pb.Operation{Kind: placement.OpWithdrawDecision, Change: change.ID()})
 		}
 	}
-	step.UnplacedVersions = l.recovery.downloads.takeUnplanned()
+	l.recovery.downloads.prepareStep(step)
 	l.planner.Plan(step)
 	l.hasReviewedAllChunks = l.hasReviewedAllChunks || !l.state.IsRestoring() && l.planner.IsIdle()
 	l.probeDestinations(step)

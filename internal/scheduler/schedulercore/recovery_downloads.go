@@ -20,11 +20,13 @@ type recoveryDownloads struct {
 	startedAt         time.Duration
 	// versions lack their floor. unplanned holds those that the planner has not been given.
 	versions, unplanned []placement.Version
+	// firstCopyBytes and maxFirstCopyBytes are those of planner.Step, as of the last findAwaitedDownloads.
+	firstCopyBytes, maxFirstCopyBytes int64
 }
 
-func (d *recoveryDownloads) takeUnplanned() (versions []placement.Version) {
-	versions, d.unplanned = d.unplanned, nil
-	return versions
+func (d *recoveryDownloads) prepareStep(step *planner.Step) {
+	step.UnplacedVersions, d.unplanned = d.unplanned, nil
+	step.FirstCopyBytes, step.MaxFirstCopyBytes = d.firstCopyBytes, d.maxFirstCopyBytes
 }
 
 func isAssignedReplica(replica placement.Replica) bool { return replica.State() == placement.Assigned }
@@ -98,6 +100,13 @@ func (l *leader) findAwaitedDownloads(step *planner.Step) string {
 	// An administrator who continues without any worker has waived the downloads too.
 	if d.isWaived || l.recovery.isWaived && len(l.workers.byName) == 0 {
 		d.versions = nil
+	}
+	d.firstCopyBytes, d.maxFirstCopyBytes = 0, 0
+	for _, version := range d.versions {
+		if !emptiest.IsZero() && awaitsFirstCopy(version) && !version.HasReplica(isAssignedReplica) {
+			charge := emptiest.GetCharge(version)
+			d.firstCopyBytes, d.maxFirstCopyBytes = d.firstCopyBytes+charge, max(d.maxFirstCopyBytes, charge)
+		}
 	}
 	if len(d.versions) == 0 {
 		return ""

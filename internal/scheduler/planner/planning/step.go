@@ -28,6 +28,8 @@ type Step struct {
 	MassFailure bool
 	// UnplacedVersions, each given once, are those that a recovery downloads before its first snapshot.
 	UnplacedVersions []placement.Version
+	// FirstCopyBytes is the space that the unassigned first copies of a recovery need. MaxFirstCopyBytes is that of the largest.
+	FirstCopyBytes, MaxFirstCopyBytes int64
 	// WithholdsPublications keeps complete changes pending.
 	WithholdsPublications bool
 	// ExplainMissingValidation, unless nil, returns why the leader's checks do not yet allow a version's decision, or "".
