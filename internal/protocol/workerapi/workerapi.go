@@ -48,7 +48,8 @@ const (
 const MinPreemptedStall = 2 * time.Second
 
 // StaleGatewayField marks the reads of a gateway of v0.3.0 whose snapshot is not known to have been the newest
-// within grace_window. That release has no lease, so the worker enforces it with StatusStaleGateway.
+// within grace_window, or that has detected its isolation, which can be sooner. The value does not tell these apart.
+// That release has no lease, so the worker enforces it with StatusStaleGateway.
 const StaleGatewayField = "Chunksched-Refuse-Replaced"
 
 // CopyReadField marks a scheduler's read that is no audit. The worker limits it like an upload to another worker.

@@ -118,7 +118,7 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 	}
 	s.counters.requests.Add(1)
 	if request.Header[workerapi.StaleGatewayField] != nil {
-		return version, newStatusError(workerapi.StatusStaleGateway, "the gateway's snapshot is older than grace_window")
+		return version, newStatusError(workerapi.StatusStaleGateway, "the gateway is isolated, or its snapshot is older than grace_window")
 	}
 	if s.config.GetCaller != nil {
 		response.caller = s.config.GetCaller(request)
