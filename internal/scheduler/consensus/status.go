@@ -144,9 +144,11 @@ func (n *Node) fetchStatus(ctx context.Context, name string) *nodeStatus {
 	return status
 }
 
-// mayHaveNewerDisk reports whether the sender of hello is in a later epoch, or has not accepted the seal of this node's.
+// mayHaveNewerDisk reports whether the sender of hello is in a later epoch or another recovery of this one, or has not accepted the seal of this node's.
 func (n *Node) mayHaveNewerDisk(hello *greeting) bool {
-	return n.isSuperseded(hello.HistoryID) || hello.HasArchiveProblem && hello.HistoryID != "" && hello.HistoryID != n.applier.getHistoryID()
+	own := n.applier.getHistoryID()
+	isNotEarlier := getHistoryEpoch(hello.HistoryID) >= max(getHistoryEpoch(own), 1)
+	return hello.HistoryID != "" && hello.HistoryID != own && (isNotEarlier || hello.HasArchiveProblem)
 }
 
 // ListMembers queries both peers and returns all three members, sorted by name.
