@@ -70,7 +70,13 @@ func (w workspace) copySchedulerDisks(schedulers []*node) {
 func (w workspace) waitForEpoch(epoch uint64) {
 	w.t.Helper()
 	waitUntil(w.t, fmt.Sprint("epoch ", epoch, " has a snapshot"), func() bool {
-		status := w.getStatus()
+		// The status fails while the recovery has no leader yet.
+		output, _, err := w.tryCommand("status --json")
+		if err != nil {
+			return false
+		}
+		var status clusterStatus
+		require.NoError(w.t, json.Unmarshal([]byte(output), &status))
 		return !status.Restoring && nodeprotocol.GetEpoch(status.Snapshot) >= epoch
 	})
 }
