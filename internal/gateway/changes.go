@@ -114,7 +114,7 @@ func (e *exchange) buildNewestFeed(watch *datasetWatch, since feedCursor) (encod
 func (e *exchange) buildFeed(dataset *router.Dataset, since feedCursor) (changeFeed, error) {
 	pinned := e.query.Snapshot()
 	if !pinned.HasHistory(since.snapshot) {
-		return changeFeed{}, newHistoryProblem("snapshot %d is not in the history, which is complete from snapshot %d on", since.snapshot, pinned.HistoryStart())
+		return changeFeed{}, newHistoryProblem("snapshot %d is not in the history, which starts at snapshot %d", since.snapshot, pinned.HistoryStart())
 	}
 	if e.parameters.Has(cursorParameter) && since.fingerprint != formatFingerprint(dataset, since.snapshot) {
 		return changeFeed{}, newHistoryProblem("the cursor does not describe dataset %q in snapshot %d of this cluster", dataset.Name, since.snapshot)

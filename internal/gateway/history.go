@@ -23,7 +23,7 @@ func (e *exchange) pinExactSnapshot() error {
 	}
 	var isRetained bool
 	if e.releaseSnapshot, isRetained = e.query.RetainSnapshot(number); !isRetained {
-		return newProblem(codeSnapshotExpired, "snapshot %d is not in the history, which is complete from snapshot %d on; discard what was read from it, and start again", number, e.query.Snapshot().HistoryStart())
+		return newProblem(codeSnapshotExpired, "snapshot %d is not in the history, which starts at snapshot %d; discard what was read from it, and start again", number, e.query.Snapshot().HistoryStart())
 	}
 	e.exactSnapshot = number
 	e.setSnapshotHeader(number)

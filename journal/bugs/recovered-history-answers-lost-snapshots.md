@@ -6,6 +6,10 @@
 
 **Cause.** An [earlier fix](recovery-ends-retention.md) accepted every number of the former epoch, also those above the last that the archive knew.
 
-**Fix.** That part was undone. The history now continues [only up to the archive's last record](recovery-expires-snapshots.md), so both requests give 410.
+**Fix.** That part is undone: each recovery ends the history, and both requests give 410.
+
+A bound at the archive's last record [failed too](recovery-expires-snapshots.md).
+
+**Cost.** Cursors and `snapshot=N` expire at a recovery, as in v0.4.0. `TestRecoveryKeepsTheSnapshotsOfTheRetention` is expected to fail again.
 
 **Test.** `TestRecoveryAnswersNoSnapshotThatTheArchiveLacks`.

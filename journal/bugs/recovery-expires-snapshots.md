@@ -1,23 +1,18 @@
-# A recovery expired `snapshot=N` and cursors within the retention
+# A recovery expires `snapshot=N` and cursors within the retention
 
 **Found by** an independent tester (a model) of the issues on record.
 
-**Symptom.** After a reboot of two schedulers, snapshots of a few seconds ago gave 410.
+**Symptom.** After a reboot of two schedulers, snapshots of a few seconds ago give 410.
 
-**Cause.** Nothing said which numbers of the former epoch the recovered catalog describes. A first fix accepted all of them, and [gave wrong answers](recovered-history-answers-lost-snapshots.md).
+**Cause.** Nothing says which numbers of the former epoch the recovered catalog describes.
 
-**Fix.** From command version 5 on, each record has its command's number, and the catalog keeps the highest `ReplacedAt` of an expired version. A recovery stores the number before that of the archive's last record. Each routing delta lists the ranges between those two bounds, and gateways accept no other number of an earlier epoch.
+**Not fixed.** Two attempts gave wrong answers, and were undone.
 
-**Why an answer is that of snapshot N.** Records are in the order of their numbers, and the archive is a prefix of the committed ones. It has a record above N, so it has every publication up to N, even if it was rolled back or ends within a commit. Whatever else the recovered catalog publishes, from a disk's uncommitted entries or in the new epoch, has a number above N. No version of N has expired. So `VisibleFrom <= N < ReplacedAt` selects the same versions as before.
+1. The first accepted every number of the former epoch, [also those that the archive lacked](recovered-history-answers-lost-snapshots.md).
+2. The second gave each record its command's number, and kept the snapshots below the archive's last record, since the archive has every publication up to it. Each routing delta listed those ranges. That is exact only if each number was issued once, and [a rewind issues numbers again](recovered-history-answers-reissued-snapshots.md).
 
-That needs numbers that were issued once. So a recovery that a leader starts for lost commits keeps none of its epoch, and an accepted loss keeps none at all. A replaced version that no inventory has may have [expired without a record in the archive](recovery-revives-expired-snapshot.md), so its snapshots end too.
+**What a fix needs.** Evidence that no other branch has issued the number. The disks and the archive have none: they are the same whether or not a rewind has erased an outage of the archive. The nodes that know may return at any time after the recovery. So either each snapshot waits for a write to the archive, which stops repairs in each outage, or `snapshot=N` names its branch too, which changes the API.
 
-A query of a version's URL was not reported to the leader if its snapshot had ended, so its copies could be deleted under it. It is now, and a gateway reports its oldest retained version instead of the start of its history.
+**Kept from the second attempt.** A query of a version's URL was not reported to the leader if its snapshot had ended, so its copies could be deleted under it. It is now, and a gateway reports its oldest retained version instead of the start of its history (`TestQueryOfAVersionOutsideTheHistoryIsReported`).
 
-An independent tester (a model) noticed that the record which follows a snapshot can be one that waits 5 s for the next write, such as an object's state. The leader now writes that one at the next heartbeat (`TestUnawaitedRecordAfterASnapshotIsArchivedWithinAHeartbeat`).
-
-**Cost.** Up to 9 bytes in each record, about 20 bytes in each delta for each retained epoch, and one further write to the archive in a heartbeat interval that ends with a publication.
-
-**What remains.** The snapshots of the last heartbeat interval, or of an outage of the archive, expire. An archive that ends at N is the same whether N+1 changed nothing, or published a change that is lost or will get another number. Only a write before every snapshot would tell those apart, and repairs would then stop in each outage.
-
-**Tests.** `TestRecoveryKeepsTheSnapshotsOfTheRetention`, `TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication`, `TestRecoveryKeepsTheNewestSnapshotAfterAHeartbeat`, `TestExactSnapshotOutlastsTheLossOfEverySchedulerDisk`, `TestQueryOfAVersionOutsideTheHistoryIsReported`. `TestSnapshotsOfEarlierEpochsAreExactOrRefused` compares every issued snapshot after repeated recoveries from cut and rolled-back archives, and from disks with uncommitted entries. `TestRecoveryKeepsASnapshotThatNoArchivedRecordFollows` is expected to fail.
+**Tests.** `TestRecoveryKeepsTheSnapshotsOfTheRetention`, `TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication` and `TestRecoveryKeepsASnapshotThatNoArchivedRecordFollows` are expected to fail. `TestSnapshotsOfEarlierEpochsAreExactOrRefused` compares every readable snapshot after repeated recoveries from cut and rolled-back archives, and from disks with uncommitted entries. It has no rewind.

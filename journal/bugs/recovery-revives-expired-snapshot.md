@@ -6,6 +6,6 @@
 
 **Cause.** The history continued from the archived start, which preceded the expiry.
 
-**Fix.** A recovery [ends each snapshot with a version that no inventory has](recovery-expires-snapshots.md).
+**Fix.** [Each recovery ends the history](recovered-history-answers-lost-snapshots.md).
 
 **Test.** `TestRecoveryRevivesNoExpiredSnapshot`.

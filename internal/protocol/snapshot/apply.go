@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -89,8 +88,7 @@ func (s *Snapshot) checkSequence(delta *pb.SnapshotDelta) error {
 
 func (s *Snapshot) isUnchangedBy(delta *pb.SnapshotDelta) bool {
 	entryCount := len(delta.Datasets) + len(delta.Workers) + len(delta.RemovedWorkers) + len(delta.Chunks) + len(delta.ExpiredVersions)
-	isSameRange := func(a, b *pb.NumberRange) bool { return a.GetFirst() == b.GetFirst() && a.GetLast() == b.GetLast() }
-	if entryCount > 0 || delta.Full || delta.Settings != nil || !slices.EqualFunc(delta.FormerHistory, s.formerHistory, isSameRange) {
+	if entryCount > 0 || delta.Full || delta.Settings != nil {
 		return false
 	}
 	return delta.HistoryStart <= s.historyStart && delta.LastVersion <= s.lastVersion && delta.ProofsRequired == s.proofsRequired

@@ -55,9 +55,6 @@ func newEditor(base *content, number uint64) *editor {
 }
 
 func (e *editor) applyDelta(delta *pb.SnapshotDelta, applyChunks func(*editor, *pb.SnapshotDelta) error) error {
-	if !e.partial {
-		e.formerHistory = delta.FormerHistory
-	}
 	e.isFull, e.partial = delta.Full, delta.MorePages
 	e.historyStart = max(e.historyStart, delta.HistoryStart)
 	e.lastVersion = max(e.lastVersion, delta.LastVersion)

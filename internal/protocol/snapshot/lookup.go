@@ -3,10 +3,8 @@ package snapshot
 import (
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Lookup returns the visible chunk of the dataset that contains key, or nil.
@@ -34,12 +32,9 @@ func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
 	}
 }
 
-// HasHistory reports whether number is in [HistoryStart, Number], or is a snapshot of an earlier epoch that the recoveries have kept.
+// HasHistory reports whether number is in [HistoryStart, Number] and in the same epoch, because a recovery loses commits.
 func (s *Snapshot) HasHistory(number uint64) bool {
-	if nodeprotocol.GetEpoch(number) == nodeprotocol.GetEpoch(s.number) {
-		return s.historyStart <= number && number <= s.number
-	}
-	return slices.ContainsFunc(s.formerHistory, func(numbers *pb.NumberRange) bool { return numbers.GetFirst() <= number && number <= numbers.GetLast() })
+	return s.historyStart <= number && number <= s.number && nodeprotocol.GetEpoch(number) == nodeprotocol.GetEpoch(s.number)
 }
 
 // FindOldestRetained returns the last snapshot of the first replaced version that is retained, or Number if there is none.

@@ -66,7 +66,7 @@ func (s *Snapshot) iteratePages(isTransient bool, chunks iter.Seq[*Chunk]) iter.
 	return func(yield func(*pb.SnapshotDelta) bool) {
 		p := pager{yield: yield, isTransient: isTransient, page: &pb.SnapshotDelta{
 			Number: s.number, Full: true, Settings: s.config.message, RevokedNodes: s.config.revokedNodes,
-			HistoryStart: s.historyStart, FormerHistory: s.formerHistory, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired,
+			HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired,
 		}}
 		for dataset := range s.Datasets() {
 			size := len(dataset.Name) + len(dataset.KeyField)

@@ -173,7 +173,6 @@ type content struct {
 	totals         ChunkTotals
 	proofsRequired bool
 	historyStart   uint64
-	formerHistory  []*pb.NumberRange
 	lastVersion    uint64
 	config         *clusterConfig
 	datasets       *btree.Map[string, *Dataset]
@@ -227,7 +226,7 @@ func (s *Snapshot) IsRevoked(name string) bool {
 // that has a root, whatever its feature level.
 func (s *Snapshot) AreProofsRequired() bool { return s.proofsRequired }
 
-// HistoryStart returns the lowest number of this epoch that ChunksAsOf accepts.
+// HistoryStart returns the lowest number that ChunksAsOf accepts.
 func (s *Snapshot) HistoryStart() uint64 { return s.historyStart }
 
 // LastVersion returns the highest version ID issued.

@@ -102,10 +102,7 @@ func (c *Catalog) Apply(effect *pb.CatalogEffect, commit Commit) Outcome {
 	}
 	c.sequence++
 	outcome.Record = &pb.CatalogRecord{Sequence: c.sequence, Effect: effect, ElapsedNanoseconds: int64(commit.Elapsed), UnixMilliseconds: commit.UnixMilliseconds}
-	if c.commandVersion >= 5 {
-		c.completeNumber = max(c.completeNumber+1, commit.Number) - 1
-	}
-	if outcome.TakesNumber || c.commandVersion >= 5 {
+	if outcome.TakesNumber {
 		outcome.Record.Number = commit.Number
 	}
 	return outcome
@@ -217,8 +214,6 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		c.setExtendedLeaseNames(effect.SetExtendedLeaseNames.GetNames())
 	case *pb.CatalogEffect_RaiseCommandVersion:
 		return c.applyRaiseCommandVersion(effect.RaiseCommandVersion)
-	case *pb.CatalogEffect_RaiseHistoryStart:
-		c.raiseHistoryStart(effect.RaiseHistoryStart)
 	case *pb.CatalogEffect_RecordCommitAges:
 		c.commitAges = effect.RecordCommitAges
 	default:

@@ -41,8 +41,6 @@ type Catalog struct {
 	heldSince     uint64
 	// commitAges is described in retention.go.
 	commitAges *pb.CommitAges
-	// These are described in former_history.go.
-	historyStart, completeNumber uint64
 	// requiredNumber is explained in former_leases.go.
 	requiredNumber uint64
 	// servedBatches is replaced rather than modified.

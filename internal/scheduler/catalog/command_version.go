@@ -27,11 +27,9 @@ func CheckCommandVersion(version uint32) error {
 }
 
 func (c *Catalog) applyRaiseCommandVersion(version uint32) error {
-	hasHistoryStart := c.commandVersion >= 5
+	hasRequiredNumber := c.commandVersion >= 5
 	err := c.raiseCommandVersion(version)
-	if !hasHistoryStart {
-		// Any version that was replaced so far may have expired.
-		c.raiseHistoryStart(c.lastNumber)
+	if !hasRequiredNumber {
 		c.raiseRequiredNumber()
 	}
 	return err

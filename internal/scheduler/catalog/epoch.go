@@ -51,7 +51,6 @@ func (c *Catalog) IsOfOtherBranch(backup *Catalog) bool {
 
 // ExtendLostHistory adds the numbers before this epoch to the last loss. IsEpochFromBackup stays false.
 func (c *Catalog) ExtendLostHistory() {
-	c.raiseHistoryStart(c.epochStart)
 	last := len(c.lostHistories) - 1
 	c.lostHistories = append(slices.Clip(c.lostHistories[:last]), &pb.LostHistory{LastKnownNumber: c.lostHistories[last].GetLastKnownNumber(), NextNumber: c.epochStart - 1})
 }
@@ -87,7 +86,6 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 	c.epochStart, c.lastVersion, c.lastChange, c.lastDataset = first, first, first, first
 	if c.recoveredSequence = cmp.Or(c.recoveredSequence, c.sequence); hasLostHistory {
 		c.recoveredSequence = math.MaxUint64
-		c.raiseHistoryStart(first)
 		c.lostHistories = append(slices.Clip(c.lostHistories), &pb.LostHistory{LastKnownNumber: effect.GetLastKnownNumber(), NextNumber: first})
 	}
 	if c.heldSince != 0 {

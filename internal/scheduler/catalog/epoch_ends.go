@@ -10,12 +10,9 @@ import (
 // This file remembers where each recovery has ended an epoch, so that a node can reveal a rolled-back archive at any later time.
 // Its changes have no record: they take a catalog that is not yet in use, and whose checkpoint a seal stores.
 
-// RecordEpochEnd precedes the effect that begins the epoch of nextStart. archivedNumber is that of pb.EpochEnd.
-func (c *Catalog) RecordEpochEnd(nextStart, archivedNumber uint64, acceptsLoss bool) {
-	end := &pb.EpochEnd{
-		EpochStart: c.epochStart, NextStart: nextStart, LastSequence: c.sequence, LastNumber: c.lastNumber,
-		ArchivedNumber: archivedNumber,
-	}
+// RecordEpochEnd precedes the effect that begins the epoch of nextStart.
+func (c *Catalog) RecordEpochEnd(nextStart uint64, acceptsLoss bool) {
+	end := &pb.EpochEnd{EpochStart: c.epochStart, NextStart: nextStart, LastSequence: c.sequence, LastNumber: c.lastNumber}
 	if c.epochEnds = append(slices.Clip(c.epochEnds), end); acceptsLoss {
 		c.rolledBackNumber = 0
 	}

@@ -21,7 +21,7 @@ func TestRollbackReturnsTheStampsOfALostHistory(t *testing.T) {
 			if isAccepted {
 				s.beginEpoch(lastNumber)
 			} else {
-				s.RecordEpochEnd(1<<40, 0, false)
+				s.RecordEpochEnd(1<<40, false)
 				s.beginEpoch(0)
 			}
 			s.requests["untouched"].BasedOn = new(lastNumber)

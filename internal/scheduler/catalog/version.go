@@ -205,7 +205,6 @@ func (c *Catalog) expireVersion(version Version) {
 		c.removeDetails(version)
 	}
 	c.versions.Delete(version.id)
-	c.raiseHistoryStart(version.ReplacedAt())
 	c.addUploadReferences(version, -1)
 	c.updateVersion(version, func() { version.phase, version.change = Expired, Change{} })
 }

@@ -38,8 +38,7 @@ func (s *State) applyProposedEffect(effect *pb.CatalogEffect) {
 	case *pb.CatalogEffect_DecideChange, *pb.CatalogEffect_PublishChange, *pb.CatalogEffect_ExpireVersion,
 		*pb.CatalogEffect_WithdrawDecision, *pb.CatalogEffect_ReopenChange,
 		*pb.CatalogEffect_EnableParts, *pb.CatalogEffect_SplitVersion, *pb.CatalogEffect_DiscardParts, *pb.CatalogEffect_JoinParts,
-		*pb.CatalogEffect_EndRetentionHold, *pb.CatalogEffect_BeginEpoch, *pb.CatalogEffect_EndRecovery, *pb.CatalogEffect_RecordCommitAges,
-		*pb.CatalogEffect_RaiseHistoryStart:
+		*pb.CatalogEffect_EndRetentionHold, *pb.CatalogEffect_BeginEpoch, *pb.CatalogEffect_EndRecovery, *pb.CatalogEffect_RecordCommitAges:
 		outcome.Err = catalog.Errorf(catalog.Invalid, "the effect %T has preconditions on the placement, and cannot be proposed directly", effect.GetEffect())
 	case *pb.CatalogEffect_RaiseCommandVersion:
 		outcome.Err = catalog.Errorf(catalog.Invalid, "only a command's command_version raises the version, because earlier releases stop at it")

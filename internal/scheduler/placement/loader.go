@@ -22,7 +22,6 @@ func NewFromCatalog(stored *catalog.Catalog) *State {
 	s := &State{}
 	s.loadCatalog(stored)
 	s.buildIndexes()
-	s.SetArchivedNumber(stored.CompleteNumber())
 	return s
 }
 

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -32,20 +31,6 @@ func (s *State) loadCommitAges() {
 	ages := s.catalog.CommitAges()
 	for index := range min(len(ages.GetNumbers()), len(ages.GetNanoseconds())) {
 		s.commitTimes = append(s.commitTimes, &pb.CommitTime{Number: ages.Numbers[index], ElapsedNanoseconds: int64(s.elapsed) - ages.Nanoseconds[index]})
-	}
-}
-
-// endHistoryWithoutCopies excludes the snapshots of each replaced version that no inventory has. Its expiry may be unarchived.
-func (s *State) endHistoryWithoutCopies() {
-	lacksCopy := func(version Version) bool { return version.ReplicaCount() == 0 }
-	var start uint64
-	for version := range s.ReplacedVersions() {
-		if !version.IsPart() && lacksCopy(version) && (!version.HasParts() || slices.ContainsFunc(version.Parts(), lacksCopy)) {
-			start = max(start, version.ReplacedAt())
-		}
-	}
-	if start > s.catalog.HistoryStart() {
-		s.applyEffect(catalog.NewHistoryStartEffect(start))
 	}
 }
 

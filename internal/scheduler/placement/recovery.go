@@ -27,7 +27,7 @@ func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
 		return catalog.Errorf(catalog.Conflict, "the recovery's epoch is %d, expected %d to %d", epoch, current+1, maxEpoch)
 	}
 	if s.CommandVersion() >= 5 {
-		s.catalog.RecordEpochEnd(firstNumber, s.archivedNumber, lastKnownNumber != 0)
+		s.catalog.RecordEpochEnd(firstNumber, lastKnownNumber != 0)
 	}
 	s.beginTransaction()
 	s.transaction.number = firstNumber
@@ -51,10 +51,6 @@ func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
 	}
 	return nil
 }
-
-// SetArchivedNumber gives BeginRecovery the archive's catalog.CompleteNumber, up to which this epoch's snapshots stay
-// readable. A disk cannot tell it, because the end of its log may be uncommitted.
-func (s *State) SetArchivedNumber(number uint64) { s.archivedNumber = number }
 
 // IsRestoring reports whether replica records are still being rebuilt after BeginRecovery.
 func (s *State) IsRestoring() bool { return s.restoring }
@@ -107,7 +103,6 @@ func (s *State) endRestore() {
 	s.restoring, s.historyStart = false, s.transaction.number
 	if s.CommandVersion() >= 5 {
 		s.recoveryEnd = s.transaction.number
-		s.endHistoryWithoutCopies()
 	}
 	s.transaction.result.ReplacesRouting = true
 	s.applyEffect(catalog.NewEndRecoveryEffect())

@@ -185,7 +185,7 @@ func (v *RoutingView) readChunks(batch *routingBatch) []pb.RoutingChunk {
 // BuildRoutingHeader returns the full routing snapshot without its chunks and its checksum.
 func (s *State) BuildRoutingHeader() *pb.SnapshotDelta {
 	header := &pb.SnapshotDelta{Number: s.number, Full: true, HistoryStart: s.historyStart, LastVersion: s.LastVersion(), ProofsRequired: true}
-	header.Settings, header.RevokedNodes, header.FormerHistory = s.routedSettings.ToProto(), s.RevokedNodes(), s.catalog.ListFormerHistory()
+	header.Settings, header.RevokedNodes = s.routedSettings.ToProto(), s.RevokedNodes()
 	for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence()) {
 		header.Datasets = append(header.Datasets, dataset.ToRouting())
 	}

@@ -35,8 +35,6 @@ type State struct {
 	restoring bool
 	// recoveryEnd is that of pb.CheckpointHeader.
 	recoveryEnd uint64
-	// archivedNumber is the argument of SetArchivedNumber. It is not in a checkpoint.
-	archivedNumber uint64
 	// contradictsLeader is not in a checkpoint; see digest.go.
 	contradictsLeader bool
 

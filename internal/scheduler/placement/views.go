@@ -18,7 +18,6 @@ const assignmentPageEntries = 400
 func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	result := s.transaction.result
 	delta := &pb.SnapshotDelta{Base: base, Number: s.number, HistoryStart: s.historyStart, LastVersion: s.LastVersion(), ProofsRequired: true}
-	delta.FormerHistory = s.catalog.ListFormerHistory()
 	if result.SettingsChanged {
 		delta.Settings, delta.RevokedNodes = s.routedSettings.ToProto(), s.RevokedNodes()
 	}

@@ -92,11 +92,6 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 		m.process.Logger.Warn("recovering from the archive alone", "reason", unusableReason)
 		state = placement.NewFromCatalog(archived)
 	}
-	state.SetArchivedNumber(archived.CompleteNumber())
-	if m.hasConflict.Load() {
-		// A rewound leader may have issued some of this epoch's numbers again.
-		state.SetArchivedNumber(0)
-	}
 	view := m.driver.Lock()
 	lostEpoch, isLossAccepted, rolledBackNumber := view.Core.GetLostEpoch(), view.Core.IsLossAccepted(), view.Core.GetRolledBackNumber()
 	view.Unlock()

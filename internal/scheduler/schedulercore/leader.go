@@ -168,7 +168,6 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.revokeInvitedNames()
 		l.closeDueUsage()
 		l.recordIssuedNumbers()
-		l.archiveCompleteNumber(now)
 		l.prepareNextProof(barrier, now)
 	}
 	barrier.Batches = l.listProvenBatches(now)

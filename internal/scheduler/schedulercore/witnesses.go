@@ -25,27 +25,13 @@ type witnessTable struct {
 	reportedProof, checkedProof *pb.ArchiveProof
 	// recordedNumber is the newest number that an awaited record of this term follows.
 	recordedNumber uint64
-	// completeNumber is the last for which archiveCompleteNumber has requested a write.
-	completeNumber uint64
 	// rolledBackNumber is the lowest nonzero result of findRollback in this term, or zero.
 	rolledBackNumber uint64
-}
-
-// archiveCompleteNumber ends the delay of an unawaited record that is the first to follow a snapshot.
-func (l *leader) archiveCompleteNumber(now time.Duration) {
-	if current := l.state.Catalog(); l.witnesses.completeNumber < current.CompleteNumber() && current.CompleteNumber() == l.state.Number() {
-		l.witnesses.completeNumber = current.CompleteNumber()
-		l.core.RequestArchiveWrite(current.Sequence(), now)
-	}
 }
 
 // recordIssuedNumbers follows commits without a record by an empty one, which a rewound leader then finds in the archive.
 func (l *leader) recordIssuedNumbers() {
 	isRecorded := l.state.Number() <= max(l.witnesses.recordedNumber, l.state.Catalog().LastNumber())
-	if l.state.CommandVersion() >= 5 {
-		// A recovery keeps a snapshot readable only if a record follows all of its own.
-		isRecorded = l.state.Number() <= l.state.Catalog().CompleteNumber()
-	}
 	if isRecorded || l.state.IsRestoring() || l.state.Catalog().ArchiveURL() == "" || slices.ContainsFunc(l.listUnarchivedRecords(), isAwaitedRecord) {
 		return
 	}

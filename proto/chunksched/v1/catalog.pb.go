@@ -78,7 +78,7 @@ type CatalogRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Consecutive, from 1, across epochs.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The snapshot number that its command took, if it took one. From command version 5 on, otherwise the next number.
+	// The snapshot number that its command took, if it took one.
 	Number uint64         `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Effect *CatalogEffect `protobuf:"bytes,3,opt,name=effect,proto3" json:"effect,omitempty"`
 	// The cluster's elapsed time, which measures the ages of uploads.
@@ -199,7 +199,6 @@ type CatalogEffect struct {
 	//	*CatalogEffect_RecordRollback
 	//	*CatalogEffect_SetExtendedLeaseNames
 	//	*CatalogEffect_EndFormerLeases
-	//	*CatalogEffect_RaiseHistoryStart
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
 	Call          *Call `protobuf:"bytes,30,opt,name=call,proto3" json:"call,omitempty"`
@@ -604,15 +603,6 @@ func (x *CatalogEffect) GetEndFormerLeases() bool {
 	return false
 }
 
-func (x *CatalogEffect) GetRaiseHistoryStart() uint64 {
-	if x != nil {
-		if x, ok := x.Effect.(*CatalogEffect_RaiseHistoryStart); ok {
-			return x.RaiseHistoryStart
-		}
-	}
-	return 0
-}
-
 func (x *CatalogEffect) GetCall() *Call {
 	if x != nil {
 		return x.Call
@@ -806,10 +796,6 @@ type CatalogEffect_EndFormerLeases struct {
 	EndFormerLeases bool `protobuf:"varint,581,opt,name=end_former_leases,json=endFormerLeases,proto3,oneof"`
 }
 
-type CatalogEffect_RaiseHistoryStart struct {
-	RaiseHistoryStart uint64 `protobuf:"varint,521,opt,name=raise_history_start,json=raiseHistoryStart,proto3,oneof"`
-}
-
 func (*CatalogEffect_Initialize) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CreateDataset) isCatalogEffect_Effect() {}
@@ -889,8 +875,6 @@ func (*CatalogEffect_RecordRollback) isCatalogEffect_Effect() {}
 func (*CatalogEffect_SetExtendedLeaseNames) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_EndFormerLeases) isCatalogEffect_Effect() {}
-
-func (*CatalogEffect_RaiseHistoryStart) isCatalogEffect_Effect() {}
 
 // Call identifies an API call across its attempts.
 type Call struct {
@@ -2242,9 +2226,6 @@ type CatalogHeader struct {
 	CommitAges *CommitAges `protobuf:"bytes,521,opt,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
 	// Set from command version 5 on; see catalog/usage.go.
 	ServedBatches []*ServedBatch `protobuf:"bytes,522,rep,name=served_batches,json=servedBatches,proto3" json:"served_batches,omitempty"`
-	// Set from command version 5 on; see catalog/former_history.go.
-	HistoryStart   uint64 `protobuf:"varint,523,opt,name=history_start,json=historyStart,proto3" json:"history_start,omitempty"`
-	CompleteNumber uint64 `protobuf:"varint,524,opt,name=complete_number,json=completeNumber,proto3" json:"complete_number,omitempty"`
 	// Set from command version 5 on; see catalog/former_leases.go.
 	RequiredNumber uint64 `protobuf:"varint,581,opt,name=required_number,json=requiredNumber,proto3" json:"required_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2435,20 +2416,6 @@ func (x *CatalogHeader) GetServedBatches() []*ServedBatch {
 	return nil
 }
 
-func (x *CatalogHeader) GetHistoryStart() uint64 {
-	if x != nil {
-		return x.HistoryStart
-	}
-	return 0
-}
-
-func (x *CatalogHeader) GetCompleteNumber() uint64 {
-	if x != nil {
-		return x.CompleteNumber
-	}
-	return 0
-}
-
 func (x *CatalogHeader) GetRequiredNumber() uint64 {
 	if x != nil {
 		return x.RequiredNumber
@@ -2513,14 +2480,12 @@ func (x *LostHistory) GetNextNumber() uint64 {
 type EpochEnd struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first numbers of that epoch and of the next.
-	EpochStart   uint64 `protobuf:"varint,1,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
-	NextStart    uint64 `protobuf:"varint,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
-	LastSequence uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	LastNumber   uint64 `protobuf:"varint,4,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
-	// The archive had every record of the snapshots up to this one. It may be below epoch_start.
-	ArchivedNumber uint64 `protobuf:"varint,5,opt,name=archived_number,json=archivedNumber,proto3" json:"archived_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	EpochStart    uint64 `protobuf:"varint,1,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
+	NextStart     uint64 `protobuf:"varint,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	LastSequence  uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastNumber    uint64 `protobuf:"varint,4,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpochEnd) Reset() {
@@ -2577,13 +2542,6 @@ func (x *EpochEnd) GetLastSequence() uint64 {
 func (x *EpochEnd) GetLastNumber() uint64 {
 	if x != nil {
 		return x.LastNumber
-	}
-	return 0
-}
-
-func (x *EpochEnd) GetArchivedNumber() uint64 {
-	if x != nil {
-		return x.ArchivedNumber
 	}
 	return 0
 }
@@ -3831,7 +3789,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\x8c\x13\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xd9\x12\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3881,8 +3839,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x12record_commit_ages\x18\x88\x04 \x01(\v2\x19.chunksched.v1.CommitAgesH\x00R\x10recordCommitAges\x12*\n" +
 	"\x0frecord_rollback\x18\xb1\x04 \x01(\x04H\x00R\x0erecordRollback\x12S\n" +
 	"\x18set_extended_lease_names\x18\xb2\x04 \x01(\v2\x17.chunksched.v1.NameListH\x00R\x15setExtendedLeaseNames\x12-\n" +
-	"\x11end_former_leases\x18\xc5\x04 \x01(\bH\x00R\x0fendFormerLeases\x121\n" +
-	"\x13raise_history_start\x18\x89\x04 \x01(\x04H\x00R\x11raiseHistoryStart\x12'\n" +
+	"\x11end_former_leases\x18\xc5\x04 \x01(\bH\x00R\x0fendFormerLeases\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
@@ -3980,7 +3937,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
 	"invitation\x12C\n" +
 	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
-	"\x06record\"\xe6\b\n" +
+	"\x06record\"\x96\b\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -4011,14 +3968,12 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\x12;\n" +
 	"\vcommit_ages\x18\x89\x04 \x01(\v2\x19.chunksched.v1.CommitAgesR\n" +
 	"commitAges\x12B\n" +
-	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x12$\n" +
-	"\rhistory_start\x18\x8b\x04 \x01(\x04R\fhistoryStart\x12(\n" +
-	"\x0fcomplete_number\x18\x8c\x04 \x01(\x04R\x0ecompleteNumber\x12(\n" +
+	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x12(\n" +
 	"\x0frequired_number\x18\xc5\x04 \x01(\x04R\x0erequiredNumber\"Z\n" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +
-	"nextNumber\"\xb9\x01\n" +
+	"nextNumber\"\x90\x01\n" +
 	"\bEpochEnd\x12\x1f\n" +
 	"\vepoch_start\x18\x01 \x01(\x04R\n" +
 	"epochStart\x12\x1d\n" +
@@ -4026,8 +3981,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"next_start\x18\x02 \x01(\x04R\tnextStart\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1f\n" +
 	"\vlast_number\x18\x04 \x01(\x04R\n" +
-	"lastNumber\x12'\n" +
-	"\x0farchived_number\x18\x05 \x01(\x04R\x0earchivedNumber\"\xc4\x03\n" +
+	"lastNumber\"\xc4\x03\n" +
 	"\x0eCatalogDataset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\n" +
@@ -4356,7 +4310,6 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_RecordRollback)(nil),
 		(*CatalogEffect_SetExtendedLeaseNames)(nil),
 		(*CatalogEffect_EndFormerLeases)(nil),
-		(*CatalogEffect_RaiseHistoryStart)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_catalog_proto_msgTypes[19].OneofWrappers = []any{

@@ -3288,10 +3288,7 @@ type SnapshotDelta struct {
 	// neither, so a snapshot that came from one fails this check and is replaced.
 	ExtendedChecksum *uint64 `protobuf:"fixed64,18,opt,name=extended_checksum,json=extendedChecksum,proto3,oneof" json:"extended_checksum,omitempty"`
 	// The index of a page of a full snapshot. Schedulers of v0.3.0 send zero.
-	PageIndex uint32 `protobuf:"varint,19,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
-	// The snapshots of earlier epochs whose visible chunks can be derived too, in ascending order. It
-	// replaces the former list, except on a later page of a full snapshot. No checksum covers it.
-	FormerHistory []*NumberRange `protobuf:"bytes,520,rep,name=former_history,json=formerHistory,proto3" json:"former_history,omitempty"`
+	PageIndex     uint32 `protobuf:"varint,19,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3450,13 +3447,6 @@ func (x *SnapshotDelta) GetPageIndex() uint32 {
 		return x.PageIndex
 	}
 	return 0
-}
-
-func (x *SnapshotDelta) GetFormerHistory() []*NumberRange {
-	if x != nil {
-		return x.FormerHistory
-	}
-	return nil
 }
 
 // ChunkColumns holds RoutingChunks of one dataset in fewer bytes. Each
@@ -5088,7 +5078,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x02 \x01(\rR\treadCount\"\xc3\x06\n" +
+	"read_count\x18\x02 \x01(\rR\treadCount\"\xff\x05\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -5110,8 +5100,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0fproofs_required\x18\x10 \x01(\bR\x0eproofsRequired\x120\n" +
 	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"page_index\x18\x13 \x01(\rR\tpageIndex\x12B\n" +
-	"\x0eformer_history\x18\x88\x04 \x03(\v2\x1a.chunksched.v1.NumberRangeR\rformerHistoryB\x14\n" +
+	"page_index\x18\x13 \x01(\rR\tpageIndexB\x14\n" +
 	"\x12_extended_checksumJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\xa0\x03\n" +
 	"\fChunkColumns\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12/\n" +
@@ -5414,54 +5403,53 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	39, // 60: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
 	40, // 61: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	38, // 62: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	6,  // 63: chunksched.v1.SnapshotDelta.former_history:type_name -> chunksched.v1.NumberRange
-	70, // 64: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	71, // 65: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	72, // 66: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	70, // 67: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	45, // 68: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	18, // 69: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	35, // 70: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	42, // 71: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	73, // 72: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	70, // 73: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	74, // 74: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	56, // 75: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	57, // 76: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	44, // 77: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	64, // 78: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	64, // 79: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	64, // 80: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	58, // 81: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	64, // 82: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27, // 83: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	72, // 84: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	72, // 85: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11, // 86: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28, // 87: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23, // 88: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25, // 89: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	41, // 90: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	47, // 91: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	49, // 92: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	50, // 93: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	52, // 94: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	54, // 95: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12, // 96: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29, // 97: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24, // 98: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26, // 99: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	46, // 100: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	48, // 101: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	42, // 102: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	51, // 103: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	53, // 104: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	55, // 105: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	96, // [96:106] is the sub-list for method output_type
-	86, // [86:96] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	70, // 63: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	71, // 64: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	72, // 65: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	70, // 66: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	45, // 67: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	18, // 68: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	35, // 69: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	42, // 70: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	73, // 71: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	70, // 72: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	74, // 73: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	56, // 74: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	57, // 75: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	44, // 76: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	64, // 77: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	64, // 78: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	64, // 79: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	58, // 80: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	64, // 81: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27, // 82: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	72, // 83: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	72, // 84: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11, // 85: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28, // 86: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23, // 87: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25, // 88: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	41, // 89: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	47, // 90: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	49, // 91: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	50, // 92: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	52, // 93: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	54, // 94: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12, // 95: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29, // 96: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24, // 97: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26, // 98: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	46, // 99: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	48, // 100: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	42, // 101: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	51, // 102: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	53, // 103: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	55, // 104: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	95, // [95:105] is the sub-list for method output_type
+	85, // [85:95] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
