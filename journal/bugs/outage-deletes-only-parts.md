@@ -8,6 +8,6 @@
 
 **Fix.** Parts always stay while no whole copy serves their chunk. Those of a replaced chunk stay until it expires, unless its retired whole copies have their floor.
 
-**Cost.** On full disks, the parts of a chunk without a whole copy can occupy the space that its repair needs, even if they are incomplete. More capacity, or the chunk's replacement, ends that. Of the seeds 1000 to 3499 of `TestRandomClusters`, which CI does not run, 2549 and 2923 report the parts of an unrepaired chunk as not deleted. In the latter, each worker has 857 bytes free and a part of 143, and the chunk needs 1,000. Records cannot tell lost copies from absent ones. `TestIncompletePartsAreDeletedOnFullDisks` shows both, and is expected to fail.
+**Cost.** On full disks, the parts of a chunk without a whole copy can occupy the space that its repair needs, even if they are incomplete. More capacity, or the chunk's replacement, ends that. Of the seeds 1000 to 3499 of `TestRandomClusters`, which CI does not run, 2549 and 2923 reported the parts of an unrepaired chunk as not deleted. In the latter, each worker had 857 bytes free and a part of 143, and the chunk needed 1,000. Records cannot tell lost copies from absent ones. Those runs changed with the number of writes to the archive. `TestIncompletePartsAreDeletedOnFullDisks` now runs seed 5108, which passes if no part is kept, and is expected to fail.
 
 **Tests.** `TestOnlyPartsSurviveAnOutageOfAllWorkers`, `TestOnlyPartsStayForTheRetentionOfTheirReplacedChunk`.
