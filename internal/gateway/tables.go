@@ -65,9 +65,12 @@ func (e *exchange) verifyTable(ctx context.Context, chunk *router.Chunk, table f
 	if checksum.Size == 0 && table.Size > maxDownloadedTableSize {
 		// A worker's statement has no proof, so only the gateway's own read can refuse a table.
 		stated, err := e.query.FetchChecksum(lockContext, chunk, table.Offset, table.Size)
-		if errors.Is(err, router.ErrOverloaded) {
-			// A download would add to the load of the same workers.
-			return err
+		for errors.Is(err, router.ErrOverloaded) {
+			// A download would add to the load of the same workers. Each call has lasted until its timeout.
+			if lockContext.Err() != nil {
+				return err
+			}
+			stated, err = e.query.FetchChecksum(lockContext, chunk, table.Offset, table.Size)
 		}
 		if err == nil && stated == table.Checksum {
 			checksum = format.RunningChecksum{Value: stated, Size: table.Size}

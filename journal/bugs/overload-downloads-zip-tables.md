@@ -6,6 +6,6 @@
 
 **Cause.** The gateway asked each holder once for a table's CRC, and downloaded the table after any error.
 
-**Fix.** It asks an overloaded holder again. If that lasts until the timeout, the read fails as overloaded, unless another holder runs v0.4.0.
+**Fix.** It asks an overloaded holder again. If that lasts until the query's deadline, the read fails as overloaded, unless another holder runs v0.4.0.
 
 **Test.** `TestOverloadedWorkersCauseNoDownloadOfALargeZipTable`.
