@@ -78,7 +78,7 @@ func (l *leader) findObservedBelowFloor(isSilent map[placement.Worker]bool) map[
 func (l *leader) countEndangered(status *pb.GetStatusResponse, isSilent map[placement.Worker]bool, now time.Duration) {
 	if isSilent == nil {
 		status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
-		status.CountingChunks = !l.hasReviewedAllChunks && now-l.startedAt < l.settings.RepairDelay && !l.planner.IsIdle()
+		status.CountingChunks = !l.hasReviewedAllChunks && now-l.startedAt < l.settings.RepairDelay && (!l.planner.IsIdle() || l.isFenced(now))
 		return
 	}
 	cached, number, sequence := &l.availability, l.state.Number(), l.state.Catalog().Sequence()
