@@ -41,13 +41,19 @@ type importCluster struct {
 	originURL string
 	// failsFormerObjects makes the origin answer 503 for the names that start with "former".
 	failsFormerObjects *atomic.Bool
-	worker             *localcluster.Node
+	// requestedBytes sums the ranges that have been requested of the names that start with "former".
+	requestedBytes *atomic.Int64
+	worker         *localcluster.Node
 }
 
 func startImportCluster(t *testing.T) importCluster {
-	c := importCluster{workspace: newWorkspace(t), failsFormerObjects: new(atomic.Bool)}
+	c := importCluster{workspace: newWorkspace(t), failsFormerObjects: new(atomic.Bool), requestedBytes: new(atomic.Int64)}
 	files := http.FileServer(http.Dir(c.getPath("objects")))
 	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var first, last int64
+		if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err == nil && strings.HasPrefix(request.URL.Path, "/former") {
+			c.requestedBytes.Add(last - first + 1)
+		}
 		if c.failsFormerObjects.Load() && strings.HasPrefix(request.URL.Path, "/former") {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		} else {

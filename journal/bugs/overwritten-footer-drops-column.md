@@ -10,6 +10,6 @@
 
 **Failed attempt.** The comparison of hashes alone missed the tester's case, whose chunk had none.
 
-**Cost.** That whole read, if no worker answers within 3 s. The row count in the origin's footer is still unverified, but needs an overwrite of equal size.
+**Cost.** That whole read, if no worker answers within 3 s.
 
 **Test.** `TestOverwrittenObjectOfEqualSizeDoesNotLetACorrectionDropAColumn`.

@@ -37,23 +37,30 @@ const (
 
 var (
 	errWrongReference = errors.New("its object in the origin is missing or wrong")
+	errOriginNotRead  = errors.New("the origin has not been asked yet")
 	errNoCopy         = errors.New("no worker has a copy")
+)
+
+// firstSource is the source that readOriginOrCopies reads first. Its value is the index of the origin's attempt.
+type firstSource int
+
+const (
+	originFirst firstSource = iota
+	copiesFirst
 )
 
 // readOriginOrCopies returns the first result of readOrigin and readCopies, which each read about byteCount
 // bytes. It returns the zero value for a chunk that never had valid tables. Any error is a *referenceError.
-func readOriginOrCopies[Result any](ctx context.Context, c *Checker, reference schedulercore.Reference, byteCount int64, remedy string,
+func readOriginOrCopies[Result any](ctx context.Context, c *Checker, reference schedulercore.Reference, first firstSource, byteCount int64, remedy string,
 	readOrigin func(context.Context) (Result, error), readCopies func(*io.SectionReader) (Result, error),
 ) (Result, error) {
-	originErr, copyErr := errWrongReference, errNoCopy
-	delay := minCopyHedgeDelay + time.Duration(byteCount/expectedCheckBytesPerSecond)*time.Second
-	originAttempt := 0
-	if byteCount == 0 && reference.SchemaHash == 0 && !reference.IsPending {
-		// Without a stored hash, only a read of the whole object verifies the origin's footer.
-		originAttempt = 1
+	originErr, copyErr := errOriginNotRead, errNoCopy
+	if reference.HasWrongObject {
+		originErr = errWrongReference
 	}
+	delay := minCopyHedgeDelay + time.Duration(byteCount/expectedCheckBytesPerSecond)*time.Second
 	result, err := hedge.Race(ctx, 2, delay, func(ctx context.Context, attempt int, _ func()) (result Result, _ error) {
-		if attempt == originAttempt {
+		if attempt == int(first) {
 			if !reference.HasWrongObject {
 				result, originErr = readOrigin(ctx)
 			}
@@ -102,7 +109,7 @@ type copyReader struct {
 	copies  []schedulercore.Copy
 	// clients has the index of copies. An element is zero until its first use.
 	clients []copyClient
-	// preferredIndex is that of the copy which has answered last.
+	// preferredIndex is that of the copy which has answered last, or of the next one if that answer was slow.
 	preferredIndex int
 }
 
@@ -130,7 +137,7 @@ func (r *copyReader) ReadAt(buffer []byte, offset int64) (total int, _ error) {
 	return total, nil
 }
 
-// readPrefix returns fewer than length bytes at the end of a part.
+// readPrefix returns fewer than length bytes at the end of a part, and if a response ends early.
 func (r *copyReader) readPrefix(offset, length int64) ([]byte, error) {
 	var indexes []int
 	for index, held := range r.copies {
@@ -142,28 +149,35 @@ func (r *copyReader) readPrefix(offset, length int64) ([]byte, error) {
 		return nil, errNoCopy
 	}
 	if position := slices.Index(indexes, r.preferredIndex); position > 0 {
-		indexes[0], indexes[position] = indexes[position], indexes[0]
+		indexes = slices.Concat(indexes[position:], indexes[:position])
 	}
 	type answer struct {
-		index int
-		data  []byte
+		nextIndex int
+		data      []byte
 	}
 	winner, err := hedge.Race(r.ctx, len(indexes), math.MaxInt64, func(ctx context.Context, attempt int, startNext func()) (answer, error) {
 		index := indexes[attempt]
-		start := offset - r.copies[index].Offset
+		start, startedAt := offset-r.copies[index].Offset, time.Now()
 		data, err := r.readCopy(ctx, index, start, min(start+length, r.copies[index].Size), startNext)
-		return answer{index, data}, err
+		if err != nil && len(data) == 0 {
+			return answer{}, err
+		}
+		if err != nil || time.Since(startedAt) > minCopyHedgeDelay {
+			index = indexes[(attempt+1)%len(indexes)]
+		}
+		return answer{index, data}, nil
 	}, nil)
 	if err != nil {
 		// A wrapped io.ErrUnexpectedEOF could pass for a defect of the file.
 		message, _, _ := strings.Cut(err.Error(), "\n")
 		return nil, fmt.Errorf("no worker delivers its copy: %s", message)
 	}
-	r.preferredIndex = winner.index
+	r.preferredIndex = winner.nextIndex
 	return winner.data, nil
 }
 
-// readCopy returns the bytes [start, end) of the copy at index. It calls onStall after minCopyHedgeDelay without a byte.
+// readCopy returns the bytes [start, end) of the copy at index, or their verified prefix and an error.
+// It calls onStall after minCopyHedgeDelay without a byte.
 func (r *copyReader) readCopy(ctx context.Context, index int, start, end int64, onStall func()) ([]byte, error) {
 	held, client := r.copies[index], &r.clients[index]
 	if client.http == nil {
@@ -196,6 +210,6 @@ func (r *copyReader) readCopy(ctx context.Context, index int, start, end int64, 
 		stallTimer.Reset(minCopyHedgeDelay)
 		return len(received), nil
 	}))
-	_, err = io.ReadFull(proof.NewVerifier(body, held.Root, held.Size, start, end), data)
-	return data, err
+	byteCount, err := io.ReadFull(proof.NewVerifier(body, held.Root, held.Size, start, end), data)
+	return data[:byteCount], err
 }

@@ -143,7 +143,7 @@ func (c *Checker) countChunkRows(ctx context.Context, chunk schedulercore.Refere
 	if chunk.Version == 0 {
 		return countInOrigin(ctx)
 	}
-	return readOriginOrCopies(ctx, c, chunk, spec.GetSize(), shrinkRemedy, countInOrigin, func(file *io.SectionReader) (rowCounts, error) {
+	return readOriginOrCopies(ctx, c, chunk, originFirst, spec.GetSize(), shrinkRemedy, countInOrigin, func(file *io.SectionReader) (rowCounts, error) {
 		return countVerifiedRows(spec, file, func(output io.Writer) error {
 			_, err := io.CopyBuffer(io.MultiWriter(output, progress), file, make([]byte, maxCopyReadSize))
 			return err

@@ -125,7 +125,12 @@ func (c *Checker) readReferenceSchema(ctx context.Context, reference schedulerco
 	if schema, isCached := c.schemas.Get(identity); isCached {
 		return schema, nil
 	}
-	schema, err := readReference(ctx, c, reference, schemaRemedy, format.ReadSchema, func(ctx context.Context, schema format.Schema) error {
+	first := originFirst
+	if reference.SchemaHash == 0 && !reference.IsPending {
+		// Without a stored hash, only a read of the whole object verifies the origin's footer.
+		first = copiesFirst
+	}
+	schema, err := readReference(ctx, c, reference, first, schemaRemedy, format.ReadSchema, func(ctx context.Context, schema format.Schema) error {
 		return c.verifyOriginSchema(ctx, reference, schema)
 	})
 	if schema != nil && schema.EstimateSize() <= format.MaxCachedSchemaSize {

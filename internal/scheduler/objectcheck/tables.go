@@ -38,11 +38,11 @@ func IsRefusal(err error) bool {
 }
 
 // readReference is readOriginOrCopies for footers and directories. checkOriginResult, unless nil, detects an overwritten object.
-func readReference[Result any](ctx context.Context, c *Checker, reference schedulercore.Reference, remedy string,
+func readReference[Result any](ctx context.Context, c *Checker, reference schedulercore.Reference, first firstSource, remedy string,
 	read func(*io.SectionReader, pb.ChunkFormat) (Result, error), checkOriginResult func(context.Context, Result) error,
 ) (Result, error) {
 	spec := reference.Spec
-	return readOriginOrCopies(ctx, c, reference, 0, remedy, func(ctx context.Context) (result Result, _ error) {
+	return readOriginOrCopies(ctx, c, reference, first, 0, remedy, func(ctx context.Context) (result Result, _ error) {
 		file, err := c.openTables(ctx, spec)
 		if err != nil {
 			return result, err
@@ -122,10 +122,16 @@ func (c *Checker) compareTables(ctx context.Context, check schedulercore.ObjectC
 			return err
 		})
 	}
+	// No hash verifies the rows in the origin's footer. A check without a version is part of a call
+	// whose timeout a worker's limits could exceed, and the check of the pending version repeats it.
+	first := copiesFirst
+	if check.Version == 0 {
+		first = originFirst
+	}
 	for index, reference := range removedChunks {
 		if format.HasSchema(reference.Spec.GetFormat()) {
 			reads.Go(func() (err error) {
-				removedSizes[index], err = readReference(readContext, c, reference, shrinkRemedy, format.ReadTableSizes, nil)
+				removedSizes[index], err = readReference(readContext, c, reference, first, shrinkRemedy, format.ReadTableSizes, nil)
 				return err
 			})
 		}

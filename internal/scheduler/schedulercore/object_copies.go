@@ -40,7 +40,9 @@ func ListCopies(version placement.Version) []Copy {
 		addCopies(part, offset)
 		offset += part.Size()
 	}
-	return slices.Concat(connected, disconnected)
+	// The rotation spreads the reads of chunks that have the same holders.
+	firstIndex := version.ID() % uint64(max(len(connected), 1))
+	return slices.Concat(connected[firstIndex:], connected[:firstIndex], disconnected)
 }
 
 func describeHolder(worker placement.Worker) Holder {
