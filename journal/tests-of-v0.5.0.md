@@ -37,7 +37,7 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 - These asserted a defect, and were replaced: `TestRestoreOntoFullDisksKeepsServingUntilThereIsSpace` (by `TestRestoreOntoFullDisksProceedsInSteps` and `TestRestoreThatFitsInNoStepKeepsServingUntilThereIsSpace`), `TestDrainWaitsForASecondOperator`, `TestDrainEndsOnceTheMigrationDoes`, `TestStallBeyondRepairDelaysIsRepeatedOnIdleWorkers`, `TestSchedulerEndsCredentialsByItsOwnClockUntilItHasReachedTwoOthers`, `TestTokenLifetimeCountsFromTheClockOfItsCreator`, and the case "serves half" of the test reads (each by an expected failure, and a test of the rest).
 - `TestRewindWithoutAnyWitnessServesNoOldVersion` removes the workers' archive proofs, which would make them witnesses.
 - `checkListing` of `internal/lab/checker`, and `TestRulesApplyToEachPart`, expect the holders of all parts.
-- `TestFirstDownloadOfAFillOutlastsNoGatewayLease` asserts a renewed lease and a fill that still waits, instead of the end of the fill.
+- `TestFirstDownloadOfAFillOutlastsNoGatewayLease` asserts a renewed lease and a fill that still waits, instead of the end of the fill. It is an expected failure, and replaces `TestFillFromABackupOfCommandVersion4RenewsLeases` and `TestFillRenewsLeasesAfterAReboot`, because [the renewals were undone](bugs/fill-renews-outdated-leases.md). `TestFillRenewsNoLeaseOfAnOutdatedGateway` and `TestRebootRenewsNoLeaseOnceAFillMayHavePublished` no longer assert a renewal, or the wait for its end.
 - `TestKeyedRepairKeepsALaterFormat` asserts the damaged version, and neither a base nor `force`.
 
 ## Not yet read by another

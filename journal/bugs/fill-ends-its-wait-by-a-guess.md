@@ -8,6 +8,6 @@
 
 **Fix.** Both guesses are removed. After an accepted loss, only a copy, a missing object, the workers' recorded lack of space or `chunksched recover` ends the wait for a chunk that no worker has, and `status` names that command. Every epoch of a fill waits for a worker. The wait for floors ends only at its deadline.
 
-**Cost.** A fill with paused downloads or without its origin needs `recover`. One onto full disks first waits for a quarter of `grace_window`. After a reboot in a fill no lease is renewed, because the former epoch may have published, so queries fail if the downloads outlast `grace_window`. A floor that no worker can complete delays the first snapshot by a quarter of `grace_window`.
+**Cost.** A fill with paused downloads or without its origin needs `recover`. One onto full disks first waits for a quarter of `grace_window`. [No lease is renewed](fill-renews-outdated-leases.md) during a fill, so queries fail if the downloads outlast `grace_window`. A floor that no worker can complete delays the first snapshot by a quarter of `grace_window`.
 
 **Tests.** `TestRebootDuringAFillWaitsForWorkersAndTheirCopies`, `TestOneWaiverEndsAFillWithoutAnyWorker`, `TestFillWaitsForAFirstCopyThatIsNotAssigned`, `TestRecoveryWaitsForADecidedCorrectionThatIsNotAssigned`, `TestFillEndsAtTheDeadlineIfNoWorkerHasSpace`, `TestFillDownloadsThePartsOfASplitChunk`. `TestFillWaitsForDownloadsWhileTheyProgress` required the publication of a stalled chunk, and now forbids it.

@@ -16,7 +16,7 @@ A chunk that was visible up to the recovery is not awaited. Its reads fail eithe
 
 **Tried and failed.** The same deadline for a chunk without any copy brought the original bug back on real processes: the gateway listed a chunk without a replica. So a first copy is awaited while it progresses (`TestFillBesideAGatewayWaitsForAFirstCopyWhileItProgresses`).
 
-**Leases during a fill.** They ended during that wait. The epoch of an accepted loss has published nothing before its first snapshot, so a proven barrier now acknowledges a gateway's report with the gateway's own number. That excludes a gateway that is stale or older than the backup, and ends with a new revocation, which only a snapshot delivers (`TestFirstDownloadOfAFillOutlastsNoGatewayLease`, `TestFillRenewsOnlyTheLeaseOfACurrentGateway`, `TestRecoveryWithoutALossRenewsNoLease`). [The rule](accepted-loss-renews-outdated-lease.md) was corrected later.
+**Leases during a fill** can end during that wait (`TestFirstDownloadOfAFillOutlastsNoGatewayLease`, an expected failure). [Two attempts to renew them](fill-renews-outdated-leases.md) gave wrong answers, and were undone.
 
 ## What remains, and why
 

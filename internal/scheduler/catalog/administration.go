@@ -71,15 +71,12 @@ func (c *Catalog) setSettings(values settings.Settings) {
 	c.observer.OnSettingsUpdated()
 }
 
-func (c *Catalog) applyRevokeNode(effect *pb.RevokeNode) error {
-	name := effect.GetName()
+func (c *Catalog) applyRevokeNode(name string) error {
 	if name == "" {
 		return Errorf(Invalid, "the node name is empty")
 	}
 	if index, found := slices.BinarySearch(c.revoked, name); !found {
-		if c.takeNumber(); !effect.GetIsRepeated() {
-			c.raiseRequiredNumber()
-		}
+		c.takeNumber()
 		c.revoked = slices.Insert(slices.Clone(c.revoked), index, name)
 		c.observer.OnNodeRevoked(name)
 	}

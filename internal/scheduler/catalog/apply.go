@@ -173,7 +173,7 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 	case *pb.CatalogEffect_EndRetentionHold:
 		c.heldRetention, c.heldSince = 0, 0
 	case *pb.CatalogEffect_RevokeNode:
-		return c.applyRevokeNode(effect.RevokeNode)
+		return c.applyRevokeNode(effect.RevokeNode.GetName())
 	case *pb.CatalogEffect_AddInvitation:
 		return c.applyAddInvitation(effect.AddInvitation)
 	case *pb.CatalogEffect_ClaimInvitation:
@@ -206,14 +206,12 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		return c.applyBeginEpoch(effect.BeginEpoch)
 	case *pb.CatalogEffect_EndRecovery:
 		c.recoveredSequence = 0
-	case *pb.CatalogEffect_EndFormerLeases:
-		c.raiseRequiredNumber()
 	case *pb.CatalogEffect_RecordRollback:
 		c.RecordRollback(effect.RecordRollback)
 	case *pb.CatalogEffect_SetExtendedLeaseNames:
 		c.setExtendedLeaseNames(effect.SetExtendedLeaseNames.GetNames())
 	case *pb.CatalogEffect_RaiseCommandVersion:
-		return c.applyRaiseCommandVersion(effect.RaiseCommandVersion)
+		return c.raiseCommandVersion(effect.RaiseCommandVersion)
 	case *pb.CatalogEffect_RecordCommitAges:
 		c.commitAges = effect.RecordCommitAges
 	default:

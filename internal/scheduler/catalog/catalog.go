@@ -41,8 +41,6 @@ type Catalog struct {
 	heldSince     uint64
 	// commitAges is described in retention.go.
 	commitAges *pb.CommitAges
-	// requiredNumber is explained in former_leases.go.
-	requiredNumber uint64
 	// servedBatches is replaced rather than modified.
 	servedBatches []*pb.ServedBatch
 	// revoked is sorted, and replaced rather than modified.

@@ -207,7 +207,6 @@ func (c *Catalog) applyPublishChange(id uint64) error {
 
 func (c *Catalog) publishChange(change Change) {
 	number, dataset := c.takeNumber(), change.dataset
-	c.raiseRequiredNumber()
 	if change.deletesDataset {
 		c.preserveChange(change)
 		change.removes = slices.Collect(dataset.visible.Values())

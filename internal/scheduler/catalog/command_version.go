@@ -26,15 +26,6 @@ func CheckCommandVersion(version uint32) error {
 	return nil
 }
 
-func (c *Catalog) applyRaiseCommandVersion(version uint32) error {
-	hasRequiredNumber := c.commandVersion >= 5
-	err := c.raiseCommandVersion(version)
-	if !hasRequiredNumber {
-		c.raiseRequiredNumber()
-	}
-	return err
-}
-
 func (c *Catalog) raiseCommandVersion(version uint32) error {
 	if err := CheckCommandVersion(version); err != nil {
 		return err

@@ -159,7 +159,6 @@ func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
 	c.revoked, c.archive, c.lostHistories = slices.Sorted(slices.Values(header.GetRevokedNodes())), header.GetArchive(), header.GetLostHistories()
 	c.epochEnds, c.rolledBackNumber = header.GetEpochEnds(), header.GetRolledBackNumber()
 	c.roster, c.recoveredSequence = header.GetRoster(), header.GetRecoveredSequence()
-	c.requiredNumber = header.GetRequiredNumber()
 	c.commitAges, c.servedBatches = header.GetCommitAges(), header.GetServedBatches()
 	c.arePartsEnabled, c.wasCreatedWithParts = header.GetPartsEnabled(), header.GetCreatedWithParts()
 	for _, name := range header.GetDrainedWorkers() {

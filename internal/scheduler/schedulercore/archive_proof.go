@@ -119,9 +119,7 @@ func (l *leader) observeEvidence(evidence nodeEvidence) {
 	for _, name := range evidence.revokedNames {
 		if !l.state.IsRevoked(name) && !l.recovery.repeatedRevocations[name] {
 			l.recovery.repeatedRevocations[name] = true
-			effect := catalog.NewRevokeEffect(name)
-			effect.GetRevokeNode().IsRepeated = l.state.CommandVersion() >= 5
-			l.core.output.Propose(placement.NewEffectCommand(effect))
+			l.core.output.Propose(placement.NewEffectCommand(catalog.NewRevokeEffect(name)))
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -56,11 +55,21 @@ func TestAcceptedLossRenewsNoLeaseFromBeforeADecidedCorrection(t *testing.T) {
 	assert.False(t, h.isLeaseRenewedAfterReconnect(gatewayNumber), "another gateway may have shown the correction")
 }
 
-func TestFillRenewsLeasesAfterAReboot(t *testing.T) {
-	h := startFillBesideAGateway(t)
-	for range 2 {
-		assert.True(t, h.isLeaseRenewedAfterReconnect(h.sealAgain()))
+func TestFillRenewsNoLeaseOfAGatewayThatMissedALostCorrection(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunk(3, nil)
+	h.completeChunk()
+	backup, gatewayNumber := h.encodeBackup(), h.machine.State().Number()
+	h.submitRequest(buildCorrection(gatewayNumber))
+	h.runFor(time.Second)
+	for _, worker := range h.workers {
+		worker.findings.Complete = []uint64{2}
 	}
+	h.runFor(3*time.Second + publicationTime)
+	require.Equal(t, catalog.Visible, h.machine.State().Version(2).Phase())
+	h.beginEpochAt(backup, 65, 1e6, true)
+	h.restartWithCopies(0, 3)
+	assert.False(t, h.isLeaseRenewedAfterReconnect(gatewayNumber))
 }
 
 func TestRevocationEndsTheLeasesOfAFillAlsoAfterAReboot(t *testing.T) {
@@ -71,12 +80,14 @@ func TestRevocationEndsTheLeasesOfAFillAlsoAfterAReboot(t *testing.T) {
 
 func TestRebootRenewsNoLeaseOnceAFillMayHavePublished(t *testing.T) {
 	h := startFillBesideAGateway(t)
-	h.isArchiveStalled = true
+	archived := h.encodeBackup()
 	h.completeChunk()
 	h.runFor(10 * time.Second)
-	require.True(t, h.machine.State().IsRestoring(), "the archive does not show that the fill may have published")
-	h.isArchiveStalled, h.archiveRequest = false, nil
-	assert.False(t, h.isLeaseRenewedAfterReconnect(h.sealAgain()))
+	require.False(t, h.machine.State().IsRestoring())
+	h.beginEpochAt(archived, h.machine.State().Catalog().Epoch()+1, 0, false)
+	h.restartWithCopies(0, 3)
+	h.runFor(20 * time.Second)
+	assert.False(t, h.isLeaseRenewedAfterReconnect(h.machine.State().Catalog().LostHistories()[0].GetLastKnownNumber()))
 }
 
 func TestRollbackToTheTimeOfAFillRenewsNoLease(t *testing.T) {
@@ -87,23 +98,4 @@ func TestRollbackToTheTimeOfAFillRenewsNoLease(t *testing.T) {
 	report["worker"]()
 	h.requireRollbackRefusal()
 	assert.False(t, h.isLeaseRenewedAfterReconnect(gatewayNumber))
-}
-
-func TestFillFromABackupOfCommandVersion4RenewsLeases(t *testing.T) {
-	testenv.ExpectFailure(t, "no lease is renewed")
-	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New()), closed: map[schedulercore.StreamID]error{}}
-	commandVersion := uint32(catalog.BaseCommandVersion)
-	h.core = schedulercore.New(schedulercore.Config{
-		Session: 1, ClusterID: "cluster", ReadWallClock: h.readWallClock, GetCommonCommandVersion: func() uint32 { return commandVersion },
-	}, h.machine, h, 0)
-	h.core.BecomeLeader(1, 0)
-	h.runFor(time.Second)
-	h.addWorkers(3)
-	h.submitChunk(3, nil)
-	h.completeChunk()
-	gatewayNumber := h.machine.State().Number()
-	h.acceptLoss()
-	commandVersion = catalog.MaxCommandVersion
-	h.restartWithCopies(0, 3)
-	assert.True(t, h.isLeaseRenewedAfterReconnect(gatewayNumber), "no lease is renewed")
 }

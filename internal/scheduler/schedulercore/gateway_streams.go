@@ -23,8 +23,6 @@ type gatewayStream struct {
 	offer *pb.SnapshotOffer
 	// reportedNumber is the applied number of the last report.
 	reportedNumber uint64
-	// hasLease means that the last report requested no barrier.
-	hasLease bool
 	// lacksParts is as in pb.GatewayReport.
 	lacksParts bool
 }
@@ -78,7 +76,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	lastChange := c.getReleasedChange()
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
 	confirmsEpoch := nodeprotocol.GetEpoch(stream.reportedNumber) < nodeprotocol.GetEpoch(report.GetApplied())
-	stream.reportedNumber, stream.hasLease = report.GetApplied(), !report.GetBarrierRequested()
+	stream.reportedNumber = report.GetApplied()
 	c.queueGatewayReport(report, confirmsChange || confirmsEpoch, now)
 }
 
@@ -89,10 +87,6 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 	batch := c.findAcknowledgedBatch(barrier)
 	for _, stream := range c.gateways.all {
 		if !stream.isSynchronized {
-			if c.canRenewFormerLease(stream) && stream.acknowledgeBatch(batch) {
-				heartbeat := &pb.Heartbeat{Number: stream.reportedNumber, AcknowledgedSequence: stream.acknowledged}
-				c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
-			}
 			continue
 		}
 		if stream.acknowledgeBatch(batch) || barrier.GetPeriodic() {

@@ -46,7 +46,6 @@ type recoveryProgress struct {
 	// readmitsAdopters is the result of that method for the cycle in flight.
 	readmitsAdopters bool
 	downloads        recoveryDownloads
-	formerLeaseEnd   formerLeaseEnd
 }
 
 func resumeRecovery(timers *pb.LeaderTimers, now time.Duration) recoveryProgress {
@@ -150,10 +149,7 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 			return "a holder of " + english.Plural(count, "chunk", "") + ", for at most " + l.getHolderTimeout().String()
 		}
 	}
-	if reason := l.findAwaitedDownloads(step); reason != "" {
-		return reason
-	}
-	return l.endFormerLeases()
+	return l.findAwaitedDownloads(step)
 }
 
 // hasLeftFormerEpoch relies on a former leader refusing a revoked worker. One that is rewound

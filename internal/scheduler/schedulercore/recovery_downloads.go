@@ -86,7 +86,7 @@ func (l *leader) findAwaitedDownloads(step *planner.Step) string {
 	if !l.mustPreserveLeases() {
 		deadline = d.startedAt + max(l.settings.GraceWindow/4, l.settings.WitnessLease())
 	}
-	// After an accepted loss, the wait for a first copy has no deadline, and canRenewFormerLease covers it.
+	// After an accepted loss, the wait for a first copy has no deadline, although the gateways' leases can end meanwhile.
 	// It would not end on full disks, which free space only a retention after the first snapshot.
 	emptiest := l.findEmptiestWorker()
 	awaitsFirstCopy := func(version placement.Version) bool {

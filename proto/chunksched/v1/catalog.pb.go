@@ -198,7 +198,6 @@ type CatalogEffect struct {
 	//	*CatalogEffect_RecordCommitAges
 	//	*CatalogEffect_RecordRollback
 	//	*CatalogEffect_SetExtendedLeaseNames
-	//	*CatalogEffect_EndFormerLeases
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
 	Call          *Call `protobuf:"bytes,30,opt,name=call,proto3" json:"call,omitempty"`
@@ -594,15 +593,6 @@ func (x *CatalogEffect) GetSetExtendedLeaseNames() *NameList {
 	return nil
 }
 
-func (x *CatalogEffect) GetEndFormerLeases() bool {
-	if x != nil {
-		if x, ok := x.Effect.(*CatalogEffect_EndFormerLeases); ok {
-			return x.EndFormerLeases
-		}
-	}
-	return false
-}
-
 func (x *CatalogEffect) GetCall() *Call {
 	if x != nil {
 		return x.Call
@@ -791,11 +781,6 @@ type CatalogEffect_SetExtendedLeaseNames struct {
 	SetExtendedLeaseNames *NameList `protobuf:"bytes,562,opt,name=set_extended_lease_names,json=setExtendedLeaseNames,proto3,oneof"`
 }
 
-type CatalogEffect_EndFormerLeases struct {
-	// Precedes the first snapshot after an accepted loss, and raises CatalogHeader.required_number.
-	EndFormerLeases bool `protobuf:"varint,581,opt,name=end_former_leases,json=endFormerLeases,proto3,oneof"`
-}
-
 func (*CatalogEffect_Initialize) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CreateDataset) isCatalogEffect_Effect() {}
@@ -873,8 +858,6 @@ func (*CatalogEffect_RecordCommitAges) isCatalogEffect_Effect() {}
 func (*CatalogEffect_RecordRollback) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_SetExtendedLeaseNames) isCatalogEffect_Effect() {}
-
-func (*CatalogEffect_EndFormerLeases) isCatalogEffect_Effect() {}
 
 // Call identifies an API call across its attempts.
 type Call struct {
@@ -1357,9 +1340,7 @@ func (x *SetDraining) GetDraining() bool {
 type RevokeNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A node's name, or the result of nodeprotocol.FormatRevokedOperator.
-	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// A worker has returned it from a lost history.
-	IsRepeated    bool `protobuf:"varint,561,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,13 +1380,6 @@ func (x *RevokeNode) GetName() string {
 		return x.Name
 	}
 	return ""
-}
-
-func (x *RevokeNode) GetIsRepeated() bool {
-	if x != nil {
-		return x.IsRepeated
-	}
-	return false
 }
 
 // SubmitChange is a resolved ChangeRequest.
@@ -2226,10 +2200,8 @@ type CatalogHeader struct {
 	CommitAges *CommitAges `protobuf:"bytes,521,opt,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
 	// Set from command version 5 on; see catalog/usage.go.
 	ServedBatches []*ServedBatch `protobuf:"bytes,522,rep,name=served_batches,json=servedBatches,proto3" json:"served_batches,omitempty"`
-	// Set from command version 5 on; see catalog/former_leases.go.
-	RequiredNumber uint64 `protobuf:"varint,581,opt,name=required_number,json=requiredNumber,proto3" json:"required_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogHeader) Reset() {
@@ -2414,13 +2386,6 @@ func (x *CatalogHeader) GetServedBatches() []*ServedBatch {
 		return x.ServedBatches
 	}
 	return nil
-}
-
-func (x *CatalogHeader) GetRequiredNumber() uint64 {
-	if x != nil {
-		return x.RequiredNumber
-	}
-	return 0
 }
 
 // LostHistory states that the numbers between its two are no valid bases.
@@ -3789,7 +3754,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xd9\x12\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xaa\x12\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3838,8 +3803,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x15raise_command_version\x18\xf4\x03 \x01(\rH\x00R\x13raiseCommandVersion\x12J\n" +
 	"\x12record_commit_ages\x18\x88\x04 \x01(\v2\x19.chunksched.v1.CommitAgesH\x00R\x10recordCommitAges\x12*\n" +
 	"\x0frecord_rollback\x18\xb1\x04 \x01(\x04H\x00R\x0erecordRollback\x12S\n" +
-	"\x18set_extended_lease_names\x18\xb2\x04 \x01(\v2\x17.chunksched.v1.NameListH\x00R\x15setExtendedLeaseNames\x12-\n" +
-	"\x11end_former_leases\x18\xc5\x04 \x01(\bH\x00R\x0fendFormerLeases\x12'\n" +
+	"\x18set_extended_lease_names\x18\xb2\x04 \x01(\v2\x17.chunksched.v1.NameListH\x00R\x15setExtendedLeaseNames\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
@@ -3878,12 +3842,10 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06author\x18\x02 \x01(\tR\x06author\"=\n" +
 	"\vSetDraining\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"B\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\" \n" +
 	"\n" +
 	"RevokeNode\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vis_repeated\x18\xb1\x04 \x01(\bR\n" +
-	"isRepeated\"\xd4\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd4\x02\n" +
 	"\fSubmitChange\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.CatalogChangeR\x06change\x121\n" +
 	"\x04adds\x18\x02 \x03(\v2\x1d.chunksched.v1.CatalogVersionR\x04adds\x12\x12\n" +
@@ -3937,7 +3899,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
 	"invitation\x12C\n" +
 	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
-	"\x06record\"\x96\b\n" +
+	"\x06record\"\xec\a\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3968,8 +3930,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\x12;\n" +
 	"\vcommit_ages\x18\x89\x04 \x01(\v2\x19.chunksched.v1.CommitAgesR\n" +
 	"commitAges\x12B\n" +
-	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x12(\n" +
-	"\x0frequired_number\x18\xc5\x04 \x01(\x04R\x0erequiredNumber\"Z\n" +
+	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\"Z\n" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +
@@ -4309,7 +4270,6 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_RecordCommitAges)(nil),
 		(*CatalogEffect_RecordRollback)(nil),
 		(*CatalogEffect_SetExtendedLeaseNames)(nil),
-		(*CatalogEffect_EndFormerLeases)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_catalog_proto_msgTypes[19].OneofWrappers = []any{
