@@ -12,7 +12,10 @@ const releaseTimeout, releasePollInterval = time.Second, 10 * time.Millisecond
 // ReleaseHistory follows the last query, and precedes the end of Run. It tells the schedulers that no query needs a replaced
 // chunk, whose copies they would otherwise keep for up to one more retention. It waits at most a second for their answer.
 func (r *Router) ReleaseHistory(ctx context.Context) {
-	if newest := r.published.Load().Snapshot; newest == nil || newest.FindOldestRetained() == newest.Number() {
+	r.mutex.Lock()
+	holdsHistory := r.published.Load().Snapshot != nil && r.core.HoldsHistory()
+	r.mutex.Unlock()
+	if !holdsHistory {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)

@@ -122,8 +122,10 @@ type Core struct {
 	reportedAt, renewedAt time.Duration
 	// isBarrierRequested is that of the last report.
 	isBarrierRequested bool
-	reads              ReadCounter
-	readsStartedAt     time.Duration
+	// isHistoryReported is true if the last report named an earlier snapshot as readable.
+	isHistoryReported bool
+	reads             ReadCounter
+	readsStartedAt    time.Duration
 	// leadingVersions are the most read of the last two windows, the newer first, or zero.
 	leadingVersions [2]uint64
 

@@ -40,6 +40,11 @@ func (s *Selector) RecordHistoryRead(number uint64, deadline time.Duration) (rel
 	}, !h.isReleased && s.Snapshot().HasHistory(number)
 }
 
+// HoldsHistory reports whether the schedulers may keep replaced copies for this gateway.
+func (c *Core) HoldsHistory() bool {
+	return c.isHistoryReported || c.current.FindOldestRetained() < c.current.Number()
+}
+
 // ReleaseHistory follows the last query. It reports that no snapshot is readable, and returns that report's sequence.
 func (c *Core) ReleaseHistory(now time.Duration) (sequence uint64) {
 	h := &c.selector.historyReads

@@ -66,6 +66,7 @@ func (c *Core) sendReport(now time.Duration) {
 		return
 	}
 	c.isBarrierRequested = c.needsBarrier(now)
+	c.isHistoryReported = oldestReadable < c.current.Number()
 	report := &pb.GatewayReport{
 		Sequence:         c.freshness.recordReport(now, c.settings.GraceWindow),
 		Applied:          c.current.Number(),
