@@ -120,9 +120,15 @@ func (s *State) discardParts(change Change, matches func(Version) bool) {
 	}
 }
 
-// CanJoinBelowFloor reports whether fewer operators than the floor have a worker that is not dead, and each
+// IsJoinAwaiting reports whether the worker counts for the version's join: it is not dead, and can get a copy or has one, whole or of a part.
+func (v Version) IsJoinAwaiting(worker Worker) bool {
+	isHeld := func(part Version) bool { return !part.FindReplica(worker).IsZero() }
+	return worker.liveness != Dead && (!worker.draining || isHeld(v) || slices.ContainsFunc(v.Parts(), isHeld))
+}
+
+// CanJoinBelowFloor reports whether fewer operators than the floor have a worker that the join awaits, and each
 // has a confirmed whole copy on an eligible one. Those copies must also number the floor, or be on every
-// worker that is not dead. No part can then be repaired to more operators or copies. After
+// such worker. No part can then be repaired to more operators or copies. After
 // a recovery, the parts' holders may only be absent, so that needs the end of its retention.
 func (s *State) CanJoinBelowFloor(version Version, expiredNumber uint64) bool {
 	if s.CommandVersion() < 5 || s.IsFormerHistoryRetained(expiredNumber) {
@@ -139,7 +145,7 @@ func (s *State) CanJoinBelowFloor(version Version, expiredNumber uint64) bool {
 	}
 	workerCount := 0
 	for worker := range s.Workers() {
-		if worker.liveness == Dead {
+		if !version.IsJoinAwaiting(worker) {
 			continue
 		}
 		if !slices.Contains(operators, worker.Operator()) {

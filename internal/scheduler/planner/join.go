@@ -130,13 +130,13 @@ func CountServingReplicasFunc(version placement.Version, countReplicas func(plac
 }
 
 // mustJoinRepeatOperator reports whether a join has fewer copies than its floor, although operators includes
-// that of every worker that is not dead. State.CanJoinBelowFloor waits for the missing copies.
+// that of every worker that the join awaits. State.CanJoinBelowFloor waits for the missing copies.
 func (s *selector) mustJoinRepeatOperator(version placement.Version, c *replicaSummary, operators []string) bool {
 	if !fleet.IsJoining(version) || len(c.holders)+len(c.incoming) >= version.Floor() {
 		return false
 	}
 	for worker := range s.State.Workers() {
-		if worker.Liveness() != placement.Dead && !slices.Contains(operators, worker.Operator()) {
+		if version.IsJoinAwaiting(worker) && !slices.Contains(operators, worker.Operator()) {
 			return false
 		}
 	}
