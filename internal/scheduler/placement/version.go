@@ -218,3 +218,6 @@ func (s *State) enterPhase(version Version, previous catalog.Phase) {
 		s.releaseReplicas(version)
 	}
 }
+
+// HistoryStart is at least the ReplacedAt of every expired chunk.
+func (s *State) HistoryStart() uint64 { return s.historyStart }

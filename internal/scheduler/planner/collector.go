@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type Collector struct {
 	expired                         expiredCopies
 	inUse                           []copyInUse
 	nextJoinScanAt, nextDrainScanAt time.Duration
+	// partReadLimits maps the ID of a part that has served a replaced chunk to the ReplacedAt of that chunk.
+	partReadLimits map[uint64]uint64
 }
 
 type retiredCopy struct {
@@ -43,10 +46,14 @@ func (r retiredCopy) findReplica() placement.Replica {
 
 // NewCollector scans the unsettled versions.
 func NewCollector(current *placement.State) *Collector {
-	c := &Collector{state: current, expired: expiredCopies{forgotten: map[forgottenCopy]bool{}}}
+	c := &Collector{state: current, expired: expiredCopies{forgotten: map[forgottenCopy]bool{}}, partReadLimits: map[uint64]uint64{}}
 	for version := range current.UnsettledVersions() {
 		c.trackVersion(version, 0)
 		c.trackExpiredCopies(version, 0)
+		if version.IsPart() && version.Phase() == catalog.Expired && version.ReplacedAt() != 0 {
+			// The earlier leader's limit is unknown. No expired chunk was replaced after the start of the history.
+			c.partReadLimits[version.ID()] = current.HistoryStart()
+		}
 	}
 	return c
 }
@@ -132,9 +139,12 @@ func (c *Collector) expireVersions(step *Step) {
 		}
 	}
 	c.expiryRetries = nil
+	maps.DeleteFunc(c.partReadLimits, func(id, _ uint64) bool { return c.state.Version(id).IsZero() })
 	for version := range c.replaced.PopDue(c.state.GetExpiryLimit(step.ExpiredNumber)) {
-		if !isNeededPart(c.state, version) {
+		if !isNeededPart(c.state, version, step.ExpiredNumber) {
 			step.Add(&pb.Operation{Kind: placement.OpExpireVersion, Version: version.ID()})
+		} else if whole := version.Parent(); whole.Phase() == catalog.Replaced {
+			c.partReadLimits[version.ID()] = whole.ReplacedAt()
 		}
 		c.expiryRetries = append(c.expiryRetries, version)
 		if step.IsFull() {
@@ -150,14 +160,22 @@ type copyInUse struct {
 }
 
 // isInUse reports whether a query that began before the version's expiry may still read it.
-func isInUse(version placement.Version, step *Step) bool {
+func (c *Collector) isInUse(version placement.Version, step *Step) bool {
 	isExpiring := version.Phase() == catalog.Expired || version.ReplacedAt() <= step.ExpiredNumber
-	return isExpiring && step.OldestReadable != 0 && step.OldestReadable < version.ReplacedAt()
+	return isExpiring && step.OldestReadable != 0 && step.OldestReadable < c.getReadLimit(version)
+}
+
+// getReadLimit returns the first snapshot whose queries cannot read version.
+func (c *Collector) getReadLimit(version placement.Version) uint64 {
+	if version.Phase() == catalog.Expired {
+		return max(version.ReplacedAt(), c.partReadLimits[version.ID()])
+	}
+	return version.ReplacedAt()
 }
 
 func (c *Collector) dropUnusedCopies(step *Step) {
 	c.inUse = slices.DeleteFunc(c.inUse, func(entry copyInUse) bool {
-		if step.IsFull() || step.Now < entry.deadline && isInUse(entry.version, step) {
+		if step.IsFull() || step.Now < entry.deadline && c.isInUse(entry.version, step) {
 			return false
 		}
 		c.dropCopy(step, entry.retiredCopy)
@@ -166,7 +184,7 @@ func (c *Collector) dropUnusedCopies(step *Step) {
 }
 
 func (c *Collector) dropUnlessInUse(step *Step, entry retiredCopy) {
-	if isInUse(entry.version, step) {
+	if c.isInUse(entry.version, step) {
 		c.inUse = append(c.inUse, copyInUse{entry, step.Now + c.state.Retention()})
 	} else {
 		c.dropCopy(step, entry)
@@ -188,7 +206,7 @@ func (c *Collector) collectCopy(step *Step, version placement.Version, replica p
 	case worker.Liveness() == placement.Dead && isRetained(version, replica):
 		operation.Kind = placement.OpForget
 		c.rememberExpiredCopy(retiredCopy{version, worker, replica.Since()}, step.Now)
-	case isNeededRoute(version, replica, step.ExpiredNumber) || isNeededPart(c.state, version):
+	case isNeededRoute(version, replica, step.ExpiredNumber) || isNeededPart(c.state, version, step.ExpiredNumber):
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = placement.OpDrop

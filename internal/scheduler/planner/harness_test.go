@@ -30,6 +30,8 @@ type harness struct {
 	// numberAt holds the number at the start of each cycle.
 	numberAt    []uint64
 	massFailure bool
+	// oldestReadable is the gateways' report for planner.Step.
+	oldestReadable uint64
 	// stalled workers receive no bytes, and lagging ones are reported as lagging.
 	stalled, lagging map[placement.Worker]bool
 	// overdue workers neither download nor report.
@@ -189,7 +191,7 @@ func (h *harness) newChunks(firstIndex, count int64) (chunks []*pb.ChunkSpec) {
 
 func (h *harness) newStep() *planner.Step {
 	return &planner.Step{
-		Now: h.now, ExpiredNumber: h.ExpiredNumber, ArchivedSequence: h.GetArchivedSequence(), MassFailure: h.massFailure,
+		Now: h.now, ExpiredNumber: h.ExpiredNumber, ArchivedSequence: h.GetArchivedSequence(), MassFailure: h.massFailure, OldestReadable: h.oldestReadable,
 	}
 }
 

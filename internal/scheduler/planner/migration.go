@@ -38,7 +38,7 @@ func (c *Collector) collectDrainedCopies(step *Step) {
 		for version := range worker.Versions() {
 			replica := version.FindReplica(worker)
 			isDue := replica.State() == placement.Retired && replica.Since() <= min(step.ExpiredNumber, c.state.Watermark())
-			if isDue && !step.IsFull() && !isInUse(version, step) {
+			if isDue && !step.IsFull() && !c.isInUse(version, step) {
 				c.collectCopy(step, version, replica)
 			}
 		}

@@ -62,8 +62,9 @@ func isNeededRoute(version placement.Version, replica placement.Replica, expired
 
 // isNeededPart reports whether version is a retired part of an unexpired chunk whose whole copies lack their floor. It then
 // outlasts its retention, unless a whole copy serves the chunk and the repair lacks space, which the parts may occupy.
-// Parts that look incomplete are needed too, because a dead worker's copies have no records.
-func isNeededPart(current *placement.State, version placement.Version) bool {
+// Parts that look incomplete are needed too, because a dead worker's copies have no records. All parts are needed
+// until a whole copy has been listed since the join or for a retention, because a gateway's snapshot may lack the later ones.
+func isNeededPart(current *placement.State, version placement.Version, expiredNumber uint64) bool {
 	whole := version.Parent()
 	if version.Phase() != catalog.Replaced || whole.IsZero() || whole.HasParts() {
 		return false
@@ -71,11 +72,16 @@ func isNeededPart(current *placement.State, version placement.Version) bool {
 	if whole.Phase() == catalog.Replaced {
 		return whole.CountEligible(placement.Retired) < whole.Floor()
 	}
-	listedCount := whole.CountEligible(placement.Listed)
-	if listedCount >= whole.Floor() {
+	isKnownToGateways := func(replica placement.Replica) bool {
+		return replica.State() == placement.Listed && replica.Worker().IsEligible() && replica.Since() <= max(expiredNumber, version.ReplacedAt())
+	}
+	if !whole.HasReplica(isKnownToGateways) {
+		return true
+	}
+	if whole.CountEligible(placement.Listed) >= whole.Floor() {
 		return false
 	}
-	if listedCount == 0 || whole.CountEligible(placement.Assigned)+whole.CountEligible(placement.Confirmed) > 0 {
+	if whole.CountEligible(placement.Assigned)+whole.CountEligible(placement.Confirmed) > 0 {
 		return true
 	}
 	for worker := range current.Workers() {
