@@ -23,6 +23,11 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 | `TestRevertedObjectIsHashedBeforeItsPublicationOrElseAfter` | After 5 s, a revert needs only its objects' sizes. |
 | the benchmark's load | It records `Chunksched-Newest-Snapshot` where an answer has it, and then not `Chunksched-Snapshot`, which the audit checks. |
 | the relay's fixture; the manifest of `e2e/migration_test.go` | An idle interval of an hour; the column `validated_keys`. |
+| `TestArchiveAddsTwoWritesToABurstOfCorrections` (renamed), the three users of `publicationSeconds`, `TestRevertWithinOneSite` | The simulator's latencies allow the archive write that precedes a publication: 0.1 s more within one site. |
+| `TestSilentScanLastsWhileItsGatewayIsHealthy` | Between rows, its gateway sends keep-alive markers. The two tests of `Chunksched-Instance` went with that header. |
+| `TestMildExcessIsRefusedOnlyOnceItHasAccumulated` (deleted) | It demanded a refusal that `TestMildExcessQueuesForAtMostFiveSeconds` forbids for the same input. |
+| `TestPutOfAConversionCannotLoseMostRows`, `TestImportOfAConvertedChunkCannotLoseMostRows`, the audit's `correctUnreachableChunk` | They pass the flag that the stricter guards now require. |
+| `TestUnreadableReplacedObjectDelaysNoChangeForEver`, `TestParquetWithUnderHalfTheBytesIsPendingOnlyAfterItsRowsHavePassed` | They also stop the worker, whose copy now gives the row count. |
 
 ## As strict, or stricter
 
@@ -39,9 +44,17 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 - `checkListing` of `internal/lab/checker`, and `TestRulesApplyToEachPart`, expect the holders of all parts.
 - `TestFirstDownloadOfAFillOutlastsNoGatewayLease` asserts a renewed lease and a fill that still waits, instead of the end of the fill. It is an expected failure, and replaces `TestFillFromABackupOfCommandVersion4RenewsLeases` and `TestFillRenewsLeasesAfterAReboot`, because [the renewals were undone](bugs/fill-renews-outdated-leases.md). `TestFillRenewsNoLeaseOfAnOutdatedGateway` and `TestRebootRenewsNoLeaseOnceAFillMayHavePublished` no longer assert a renewal, or the wait for its end.
 - `TestKeyedRepairKeepsALaterFormat` asserts the damaged version, and neither a base nor `force`.
+- Row counts: `TestRowCountIsExactForAnyRowSizes` (replaces `TestBoundsOfASampleEncloseTheRowCount`), `TestCountsOfManyObjectsShareTheLimitOfTheirHost`, `TestOverwrittenChunkOfAReleaseMatchesItsDurations` (moved to `e2e`).
+- The second archive write: `TestRecoveryKeepsTheBaseOfAnUnarchivedPublication`, `TestChecksCanFail`, `TestTruncatedArchiveIsRefusedUntilItIsReplaced`, `TestSimulatorPredictsTheThreeSiteRun` (a second case).
+- `TestFillWaitsForDownloadsWhileTheyProgress` asserted a defect, and now forbids it. `TestFirstDownloadOfAFillOutlastsNoGatewayLease` asserts the renewal itself. Both `TestShortGraceWindow...` tests run five seeds. `TestNamedFailuresDoNotOccurAtFullSize` has a run that can exceed its bound.
 
 ## Not yet read by another
 
+- `waitForEpoch` takes a status without a leader for "not yet", with the same condition and timeout. It had failed at a load average of 370.
+- `TestTokensAreCreatedOffline` and `TestTokenExpires` name listeners of their own, because `--ttl` now dials.
+- `TestIncompletePartsAreDeletedOnFullDisks`, an expected failure, changed its seeds when fewer archive writes gave the former two another course.
+- Tests that were added with a fix of this release, and followed its undoing: three tests of `snapshot=N` across a recovery are deleted, and `TestRecoveryRevivesNoExpiredSnapshot` and `TestSnapshotsOfEarlierEpochsAreExactOrRefused` no longer require a readable earlier epoch. Two tests of renewals in a fill are deleted, and `TestFillRenewsNoLeaseOfAnOutdatedGateway` and `TestRebootRenewsNoLeaseOnceAFillMayHavePublished` keep only their refusals. Expected failures show both bugs.
+- `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot` and `TestQueryOfAVersionOutsideTheHistoryIsReported` keep their queries running, because an ended one now releases its copies.
 - The restored cases of `TestDownloadFromAPeerKeepsBothBudgets`, `TestEngineAnswers`, `TestThirdEngineAnswersAfterTwoStallOrBreak`, `TestRefusedReadFailsAnAudit` and `TestScanWithoutKeepAliveMarkersOutlastsTheStallTimeoutOfACopy`; `checkJoins` and `mayHaveLostLease` of `e2e/history`.
 
 ## Still eased
@@ -59,8 +72,14 @@ At a load average of about 250, `TestHistoryOfPartsKeepsPromises` failed once wi
 
 At a load average of about 275, three histories of one run had `stale_snapshot` after 2 to 4 s without a renewal and without a fault. The excuse for that error now needs a fault within the first half of the 4 s lease. The probable cause is the shared disk: a renewal waits for the schedulers' fsyncs, and [a delay of 150 ms for each](bugs/short-grace-window-turns-stale.md#slow-disks) gives the same error.
 
+`TestParquetExamplesPrintExactRowsOrFail` exceeded its 2 minutes once, at a load average of 370.
+
 ## Leads, only read
 
+- Snapshot numbers can still repeat across two recoveries from one archive below command version 5, with a clock set back, or above 250 numbers a second. After a rollback to the time of a fill, the first worker that reports ends the wait, even a new one.
+- A correction whose replaced rows nobody could count was pending after 100 cycles, although the manual fails it after 30 (seen twice). Opaque bytes that replace JSON Lines are compared only by size.
+- After a link failure, a second run of an engine on the same worker may end an answer at the bytes already sent. The client leaves a plain answer with a `Content-Length` after 30 s of silence, although its gateway waits for 2 minutes.
+- Ordinary repairs may give scarce space to further copies before first ones. A trickling join can hold a correction. Frequent failovers may starve drains.
 - A wrong `--config` could make a copy of a cluster that v0.3.0 created, while its nodes are down.
 - A leader that alone is cut off from the workers takes 6 s for each change (seen once), and its probes may not keep up with 2,000 workers.
 - On workers limited to 200 kB/s, a scan took 1.7 times as long as with v0.4.0 (one comparison).
