@@ -76,7 +76,7 @@ At a load average of about 275, three histories of one run had `stale_snapshot` 
 
 ## Leads, only read
 
-- Snapshot numbers can still repeat across two recoveries from one archive below command version 5, with a clock set back, or above 250 numbers a second. After a rollback to the time of a fill, the first worker that reports ends the wait, even a new one.
+- After a rollback to the time of a fill, the first worker that reports ends the wait, even a new one.
 - A correction whose replaced rows nobody could count was pending after 100 cycles, although the manual fails it after 30 (seen twice). Opaque bytes that replace JSON Lines are compared only by size.
 - After a link failure, a second run of an engine on the same worker may end an answer at the bytes already sent. The client leaves a plain answer with a `Content-Length` after 30 s of silence, although its gateway waits for 2 minutes.
 - Ordinary repairs may give scarce space to further copies before first ones. A trickling join can hold a correction. Frequent failovers may starve drains.

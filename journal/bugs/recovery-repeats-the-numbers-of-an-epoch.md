@@ -4,10 +4,8 @@
 
 **Symptom.** The lost history had had one recovery. New schedulers, without `last-epoch`, began the same epoch while the nodes were down. `backup` replaced the only file with a correction, the returning nodes revealed nothing, and the correction's `min_snapshot` was answered with the replaced rows.
 
-**Cause.** An epoch's first number followed the wall clock only after an accepted loss.
+**Cause.** An epoch's first number follows the wall clock only after an accepted loss.
 
-**Fix.** From command version 5 on, it does so in every recovery. The numbers of the other history then lie between the recorded end of the previous epoch and the start of this one, where they count as lost.
+**Failed attempt.** From command version 5 on, it did so in every recovery, so that the other history's numbers counted as lost. Another tester found three regressions, and the change was undone. After a lossless reboot with a decided change, a replaced version named a skipped number, which `min_snapshot` and bases then refused as lost. And [two older faults](late-nodes-of-a-rollback.md) reached new machines too.
 
-**What remains.** Numbers can still repeat below command version 5, if the clock is set back, or if the lost epoch has issued over 250 numbers and IDs a second on average.
-
-**Test.** `TestTwoRecoveriesFromOneArchiveIssueDifferentNumbers`.
+**Test.** `TestTwoRecoveriesFromOneArchiveIssueDifferentNumbers` is expected to fail.
