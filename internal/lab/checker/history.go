@@ -246,7 +246,7 @@ type DiskScan struct {
 	// Bytes counts the chunk bytes of complete and partial files.
 	Bytes int64 `json:"bytes"`
 	// Written is the sum of the growth of each file, complete or partial, since the
-	// scan that started at PreviousStarted. It includes bytes from peers.
+	// scan that started at PreviousStarted. It includes bytes from peers, and no holes.
 	Written         int64 `json:"written,omitempty"`
 	PreviousStarted Time  `json:"previous_started,omitempty"`
 	// WrittenByVersion splits Written.

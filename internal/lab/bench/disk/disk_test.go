@@ -16,9 +16,11 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
 )
 
+const fillByte = 'a'
+
 func writeFile(t *testing.T, path string, size int) {
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
-	require.NoError(t, os.WriteFile(path, make([]byte, size), 0o644))
+	require.NoError(t, os.WriteFile(path, bytes.Repeat([]byte{fillByte}, size), 0o644))
 }
 
 func writeCopy(t *testing.T, directory string, version uint64, sha256 string, size int) {
@@ -106,5 +108,5 @@ func TestFlipByteChangesExactlyOneByte(t *testing.T) {
 	require.NoError(t, disk.FlipByte(directory, 7, rand.New(rand.NewPCG(1, 2))))
 	content, err := os.ReadFile(directory + "/chunks/hash7")
 	require.NoError(t, err)
-	assert.ElementsMatch(t, append(make([]byte, 99), 0xff), content)
+	assert.ElementsMatch(t, append(bytes.Repeat([]byte{fillByte}, 99), fillByte^0xff), content)
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -46,8 +45,10 @@ type directory struct {
 	sizes map[uint64]int64
 	// fileSizes holds them by name. Versions with the same bytes share a file.
 	fileSizes map[string]int64
-	// allSizes holds the partial files too.
-	allSizes      map[uint64]int64
+	// allSizes holds the partial files too, without their holes.
+	allSizes map[uint64]int64
+	// prefixSizes holds the offset of the first hole of each partial file.
+	prefixSizes   map[uint64]int64
 	started       checker.Time
 	bytes         int64
 	isDownloading bool
@@ -215,7 +216,7 @@ func subtractKeys(all, excluded map[uint64]int64) (versions []uint64) {
 // readFiles reads the directories in the order in which a download passes through them, so
 // that one which is completed meanwhile is not missed.
 func (d *directory) readFiles() error {
-	partialSizes, partialErr := readSizes(filepath.Join(d.path, partialDirectory), nil)
+	partials, partialErr := readPartialFiles(filepath.Join(d.path, partialDirectory), d.prefixSizes)
 	chunkPaths, metadataErr := workerfiles.ListChunkPaths(d.path)
 	fileSizes, chunksErr := readSizes(filepath.Join(d.path, completeDirectory), d.fileSizes)
 	if err := errors.Join(partialErr, metadataErr, chunksErr); err != nil {
@@ -229,15 +230,15 @@ func (d *directory) readFiles() error {
 			delete(unreferenced, filepath.Base(path))
 		}
 	}
-	d.allSizes = map[uint64]int64{}
+	d.allSizes, d.prefixSizes = map[uint64]int64{}, map[uint64]int64{}
 	if d.hasUnreferencedFile = len(unreferenced) > 0; d.hasUnreferencedFile {
 		// A download's file gets its new name before its metadata does, and is not written again.
 		maps.Copy(d.allSizes, previousSizes)
 	}
-	for name, size := range partialSizes {
-		version, err := strconv.ParseUint(name, 10, 64)
-		if _, isComplete := d.sizes[version]; err == nil && !isComplete {
-			d.allSizes[version], d.bytes, d.isDownloading = size, d.bytes+size, true
+	for version, partial := range partials {
+		if _, isComplete := d.sizes[version]; !isComplete {
+			d.allSizes[version], d.prefixSizes[version] = partial.writtenBytes, partial.prefixSize
+			d.bytes, d.isDownloading = d.bytes+partial.size, true
 		}
 	}
 	maps.Copy(d.allSizes, d.sizes)
