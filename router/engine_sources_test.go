@@ -3,6 +3,7 @@ package router_test
 import (
 	"bytes"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,4 +97,36 @@ func TestAnswerOfTheOnlyReplicaContinuesByADetour(t *testing.T) {
 	r.cluster.StartForwarder()
 	r.setFirstReadFault(fakecluster.Fault{TrickleInterval: 50 * time.Millisecond, TrickleSize: 10_000}, fakecluster.Fault{})
 	require.NoError(t, r.checkEngine(false))
+}
+
+func TestShorterAnswerOfADetourDoesNotEndAnEngineAnswer(t *testing.T) {
+	t.Parallel()
+	r := startRouterWithReplicas(t, map[string]string{"heartbeat_interval": "200ms"}, 1)
+	// A locked linkMutex delays the worker's bytes.
+	var linkMutex sync.RWMutex
+	r.startLinks(func(gateway net.Conn, data []byte) bool {
+		linkMutex.RLock()
+		defer linkMutex.RUnlock()
+		return writeData(gateway, data)
+	})
+	query, chunk := r.pinNewest()
+	r.cluster.StartForwarder()
+	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
+		return fakecluster.Fault{TrickleInterval: time.Second, Alter: func([]byte) []byte { return []byte("ab") }}
+	})
+	reader, err := query.OpenEngine(t.Context(), chunk, 0, 10, router.EngineRequest{SkipAgreement: true})
+	require.NoError(t, err)
+	linkMutex.Lock()
+	restoreLink := sync.OnceFunc(linkMutex.Unlock)
+	defer restoreLink()
+	var hasDetour atomic.Bool
+	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
+		hasDetour.Store(true)
+		time.AfterFunc(time.Second, restoreLink)
+		return fakecluster.Fault{Alter: func([]byte) []byte { return []byte("a") }}
+	})
+	answer, err := readAll(reader, nil)
+	require.NoError(t, err)
+	assert.Equal(t, "ab", string(answer))
+	assert.True(t, hasDetour.Load(), "the failed link caused no detour")
 }

@@ -160,7 +160,7 @@ func (s *engineStream) consumeBlock(block *engineBlock) (isAccepted bool) {
 		s.isIrreproducible, source.hasAddedBytes = true, false
 		block.err = fmt.Errorf("worker %s: its answer does not repeat the first %d bytes", block.worker.Name, leader.offset)
 		return false
-	case len(block.data) == 0 && !source.hasAddedBytes && source.kind != detourSource:
+	case len(block.data) == 0 && !source.hasAddedBytes:
 		// An engine that fails can end its answer after a header that all have in common.
 		block.err = fmt.Errorf("worker %s: its answer ends at offset %d", block.worker.Name, leader.offset)
 		return false
