@@ -6,7 +6,7 @@
 
 **Cause.** The leader expired parts that looked incomplete if no worker had space for the repair. A dead worker has neither records of retired copies nor space. The rule also protected only the parts of a visible chunk.
 
-**Fix.** Parts always stay while no whole copy serves their chunk. Those of a replaced chunk stay until it expires, unless its retired whole copies have their floor.
+**Fix.** Parts always stay while no whole copy serves their chunk. Those of a replaced chunk stay until it expires, unless its retired whole copies have their floor and [gateways know them](repair-deletes-routed-parts.md).
 
 **Cost.** On full disks, the parts of a chunk without a whole copy can occupy the space that its repair needs, even if they are incomplete. More capacity, or the chunk's replacement, ends that. Of the seeds 1000 to 3499 of `TestRandomClusters`, which CI does not run, 2549 and 2923 reported the parts of an unrepaired chunk as not deleted. In the latter, each worker had 857 bytes free and a part of 143, and the chunk needed 1,000. Records cannot tell lost copies from absent ones. Those runs changed with the number of writes to the archive. `TestIncompletePartsAreDeletedOnFullDisks` now runs seed 5108, which passes if no part is kept, and is expected to fail.
 

@@ -10,6 +10,6 @@
 
 **Cost.** Parts last up to one more retention if every whole copy of the join is lost or moved within theirs.
 
-**Open.** If the chunk is also replaced within a retention of its repair, the parts go at once. The records of its retired copies no longer tell when they were listed. `TestOnlyPartsStayForARetentionAfterARepairAndAReplacement` is expected to fail.
+**The same after a replacement.** If the chunk was also replaced within a retention of its repair, the parts went at once, because its retired copies had their floor. Their records no longer tell when they were listed, so the leader remembers each chunk that has lost the copies of its join, and keeps its parts until it expires. A new leader assumes that of each replaced chunk, which costs the parts' space for less than one more retention. Keeping the parts of every replaced chunk was simpler, but broke the bound of `TestLaggingWorkersDoNotHoldBackDeletions`.
 
-**Test.** `TestOnlyPartsStayForARetentionAfterTheRepair`.
+**Tests.** `TestOnlyPartsStayForARetentionAfterTheRepair`, `TestOnlyPartsStayForARetentionAfterARepairAndAReplacement`.

@@ -41,6 +41,14 @@ func (v Version) Parent() Version {
 	return v.links.family.parent
 }
 
+// GetJoinNumber returns the commit that retired the version's unexpired parts, or 0 if it has no such parts.
+func (v Version) GetJoinNumber() uint64 {
+	if v.HasParts() || v.links.family == nil || v.links.family.parent != v {
+		return 0
+	}
+	return v.links.family.parts[0].ReplacedAt()
+}
+
 // GetWhole returns the parent of an unexpired part, and any other version itself.
 func (v Version) GetWhole() Version { return cmp.Or(v.Parent(), v) }
 

@@ -28,6 +28,9 @@ type Collector struct {
 	nextJoinScanAt, nextDrainScanAt time.Duration
 	// partReadLimits maps the ID of a part that has served a replaced chunk to the ReplacedAt of that chunk.
 	partReadLimits map[uint64]uint64
+	// lostJoins has the IDs of the chunks whose retired parts may be a gateway's only route. The records
+	// of a replaced chunk do not tell that, so a new leader assumes it of each.
+	lostJoins map[uint64]bool
 }
 
 type retiredCopy struct {
@@ -46,10 +49,16 @@ func (r retiredCopy) findReplica() placement.Replica {
 
 // NewCollector scans the unsettled versions.
 func NewCollector(current *placement.State) *Collector {
-	c := &Collector{state: current, expired: expiredCopies{forgotten: map[forgottenCopy]bool{}}, partReadLimits: map[uint64]uint64{}}
+	c := &Collector{
+		state: current, expired: expiredCopies{forgotten: map[forgottenCopy]bool{}},
+		partReadLimits: map[uint64]uint64{}, lostJoins: map[uint64]bool{},
+	}
 	for version := range current.UnsettledVersions() {
 		c.trackVersion(version, 0)
 		c.trackExpiredCopies(version, 0)
+		if whole := version.Parent(); !whole.IsZero() {
+			c.trackLostJoin(whole)
+		}
 		if version.IsPart() && version.Phase() == catalog.Expired && version.ReplacedAt() != 0 {
 			// The earlier leader's limit is unknown. No expired chunk was replaced after the start of the history.
 			c.partReadLimits[version.ID()] = current.HistoryStart()
@@ -62,6 +71,9 @@ func NewCollector(current *placement.State) *Collector {
 func (c *Collector) ObserveCommit(result *placement.Result) {
 	for _, version := range result.Versions {
 		c.trackExpiredCopies(version, c.state.Number())
+		if version.Phase() == catalog.Visible {
+			c.trackLostJoin(version)
+		}
 		if result.Delta != nil {
 			c.trackVersion(version, c.state.Number())
 		}
@@ -140,8 +152,12 @@ func (c *Collector) expireVersions(step *Step) {
 	}
 	c.expiryRetries = nil
 	maps.DeleteFunc(c.partReadLimits, func(id, _ uint64) bool { return c.state.Version(id).IsZero() })
+	maps.DeleteFunc(c.lostJoins, func(id uint64, _ bool) bool {
+		whole := c.state.Version(id)
+		return whole.IsZero() || whole.GetJoinNumber() == 0
+	})
 	for version := range c.replaced.PopDue(c.state.GetExpiryLimit(step.ExpiredNumber)) {
-		if !isNeededPart(c.state, version, step.ExpiredNumber) {
+		if !c.isNeededPart(version, step.ExpiredNumber) {
 			step.Add(&pb.Operation{Kind: placement.OpExpireVersion, Version: version.ID()})
 		} else if whole := version.Parent(); whole.Phase() == catalog.Replaced {
 			c.partReadLimits[version.ID()] = whole.ReplacedAt()
@@ -206,7 +222,7 @@ func (c *Collector) collectCopy(step *Step, version placement.Version, replica p
 	case worker.Liveness() == placement.Dead && isRetained(version, replica):
 		operation.Kind = placement.OpForget
 		c.rememberExpiredCopy(retiredCopy{version, worker, replica.Since()}, step.Now)
-	case isNeededRoute(version, replica, step.ExpiredNumber) || isNeededPart(c.state, version, step.ExpiredNumber):
+	case isNeededRoute(version, replica, step.ExpiredNumber) || c.isNeededPart(version, step.ExpiredNumber):
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = placement.OpDrop

@@ -70,7 +70,7 @@ func (c *Collector) PlanExpiredCopies(step *Step) bool {
 			return true
 		}
 		// Snapshots route a replaced version to every retired copy, including one that has just been recorded.
-		if !step.IsFull() && !isRetainedVersion(entry.version, step.ExpiredNumber) && !isNeededPart(c.state, entry.version, step.ExpiredNumber) && c.state.CanDrop(entry.version, replica, number) {
+		if !step.IsFull() && !isRetainedVersion(entry.version, step.ExpiredNumber) && !c.isNeededPart(entry.version, step.ExpiredNumber) && c.state.CanDrop(entry.version, replica, number) {
 			step.Add(&pb.Operation{Kind: placement.OpDrop, Version: entry.version.ID(), Worker: entry.worker.ID(), Incarnation: entry.worker.Incarnation()})
 		}
 		return false

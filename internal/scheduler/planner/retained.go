@@ -64,18 +64,15 @@ func isNeededRoute(version placement.Version, replica placement.Replica, expired
 // outlasts its retention, unless a whole copy serves the chunk and the repair lacks space, which the parts may occupy.
 // Parts that look incomplete are needed too, because a dead worker's copies have no records. All parts are needed
 // until a whole copy has been listed since the join or for a retention, because a gateway's snapshot may lack the later ones.
-func isNeededPart(current *placement.State, version placement.Version, expiredNumber uint64) bool {
+func (c *Collector) isNeededPart(version placement.Version, expiredNumber uint64) bool {
 	whole := version.Parent()
 	if version.Phase() != catalog.Replaced || whole.IsZero() || whole.HasParts() {
 		return false
 	}
 	if whole.Phase() == catalog.Replaced {
-		return whole.CountEligible(placement.Retired) < whole.Floor()
+		return c.lostJoins[whole.ID()] || whole.CountEligible(placement.Retired) < whole.Floor()
 	}
-	isKnownToGateways := func(replica placement.Replica) bool {
-		return replica.State() == placement.Listed && replica.Worker().IsEligible() && replica.Since() <= max(expiredNumber, version.ReplacedAt())
-	}
-	if !whole.HasReplica(isKnownToGateways) {
+	if !hasCopyListedBy(whole, max(expiredNumber, version.ReplacedAt())) {
 		return true
 	}
 	if whole.CountEligible(placement.Listed) >= whole.Floor() {
@@ -84,11 +81,25 @@ func isNeededPart(current *placement.State, version placement.Version, expiredNu
 	if whole.CountEligible(placement.Assigned)+whole.CountEligible(placement.Confirmed) > 0 {
 		return true
 	}
-	for worker := range current.Workers() {
+	for worker := range c.state.Workers() {
 		hasSpace := worker.Spec().GetCapacity()-worker.GetOccupiedBytes() >= worker.GetCharge(whole)
 		if hasSpace && worker.IsEligible() && !worker.IsDraining() && whole.FindReplica(worker).IsZero() {
 			return true
 		}
 	}
 	return false
+}
+
+// hasCopyListedBy reports whether an eligible copy of version has been listed since commit number or earlier.
+func hasCopyListedBy(version placement.Version, number uint64) bool {
+	return version.HasReplica(func(replica placement.Replica) bool {
+		return replica.State() == placement.Listed && replica.Worker().IsEligible() && replica.Since() <= number
+	})
+}
+
+// trackLostJoin records a chunk with retired parts that lists no whole copy of its join.
+func (c *Collector) trackLostJoin(whole placement.Version) {
+	if number := whole.GetJoinNumber(); number != 0 && !hasCopyListedBy(whole, number) {
+		c.lostJoins[whole.ID()] = true
+	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
@@ -52,14 +51,19 @@ func TestOnlyPartsStayForARetentionAfterTheRepair(t *testing.T) {
 }
 
 func TestOnlyPartsStayForARetentionAfterARepairAndAReplacement(t *testing.T) {
-	testenv.ExpectFailure(t, "the parts expired within a retention of the repair")
-	h, version, parts := newPartsAsOnlyCopy(t)
-	h.repairWholeCopies(version)
-	repairedAt := h.now
-	h.runUntilJoined(version)
-	h.runUntilVisible(30, h.Put(h.NewChunk(0, 10, chunkSize/10)))
-	for h.now < repairedAt+h.Retention() {
-		require.Equal(t, catalog.Replaced, parts[0].Phase(), "the parts expired within a retention of the repair")
-		h.runCycles(1)
+	for _, changesLeader := range []bool{false, true} {
+		h, version, parts := newPartsAsOnlyCopy(t)
+		h.repairWholeCopies(version)
+		repairedAt := h.now
+		h.runUntilJoined(version)
+		h.runUntilVisible(30, h.Put(h.NewChunk(0, 10, chunkSize/10)))
+		if changesLeader {
+			h.changeLeader()
+		}
+		for h.now < repairedAt+h.Retention() {
+			require.Equal(t, catalog.Replaced, parts[0].Phase(), "the parts expired within a retention of the repair")
+			h.runCycles(1)
+		}
+		h.runUntil(100, func() bool { return h.PartCharges() == 0 })
 	}
 }
