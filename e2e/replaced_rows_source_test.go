@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"encoding/json"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -27,18 +29,19 @@ func (c importCluster) limitWorkerUploads() {
 	c.runCommand("worker set --data-dir %s --upload-limit 2kB/s", c.worker.DataDirectory)
 }
 
+func encodePaddedKeys(t *testing.T, rowCount, paddingSize int) string {
+	rows := make([]keyRow, rowCount)
+	for index := range rows {
+		rows[index].Key = int64(index)
+	}
+	return formattest.EncodeParquet(t, rows, parquet.KeyValueMetadata("padding", strings.Repeat("x", paddingSize)))
+}
+
 // overwriteWithFewerRows replaces a published object of 1,000 rows by one of equal size with 10, and writes a manifest of those at another URL.
 func overwriteWithFewerRows(t *testing.T, hasStoredHash bool) importCluster {
-	encodePadded := func(rowCount, paddingSize int) string {
-		rows := make([]keyRow, rowCount)
-		for index := range rows {
-			rows[index].Key = int64(index)
-		}
-		return formattest.EncodeParquet(t, rows, parquet.KeyValueMetadata("padding", strings.Repeat("x", paddingSize)))
-	}
 	const paddingSize = 100_000
-	published := encodePadded(1000, paddingSize)
-	truncated := encodePadded(10, paddingSize+len(published)-len(encodePadded(10, paddingSize)))
+	published := encodePaddedKeys(t, 1000, paddingSize)
+	truncated := encodePaddedKeys(t, 10, paddingSize+len(published)-len(encodePaddedKeys(t, 10, paddingSize)))
 	require.Len(t, truncated, len(published))
 	c := startImportCluster(t)
 	if hasStoredHash {
@@ -62,10 +65,28 @@ func TestOverwrittenObjectOfEqualSizeDoesNotLetACorrectionLoseRows(t *testing.T)
 }
 
 func TestOverwrittenObjectDoesNotLetACorrectionLoseRowsIfItsHoldersAreSlow(t *testing.T) {
-	testenv.ExpectFailure(t, "the import is visible")
 	c := overwriteWithFewerRows(t, true)
 	c.limitWorkerUploads()
 	assert.Contains(t, c.runFailingCommand(forcedImport), "--allow-shrink")
+}
+
+func TestOverwrittenObjectDoesNotLetACorrectionLoseRowsWithoutAHolder(t *testing.T) {
+	c := overwriteWithFewerRows(t, true)
+	c.worker.Stop()
+	assert.Contains(t, c.runFailingCommand(forcedImport+" --timeout 30s"), "repair that chunk's object, or set AllowShrink (--allow-shrink)")
+	require.NoError(t, c.worker.Start())
+	c.runCommand(forcedImport + " --allow-shrink")
+}
+
+func TestReplacedRowsAreCountedInAnIntactObjectIfItsHoldersAreSlow(t *testing.T) {
+	c := startImportCluster(t)
+	c.writeManifest("former", 0, 100_000, encodePaddedKeys(t, 1000, 100_000))
+	c.runCommand(forcedImport)
+	c.limitWorkerUploads()
+	c.writeManifest("fewer", 0, 100_000, encodePaddedKeys(t, 499, 100_000))
+	assert.Contains(t, c.runFailingCommand(forcedImport), "only 499 rows would replace all 1000 rows")
+	c.writeManifest("second", 0, 100_000, encodePaddedKeys(t, 500, 100_000))
+	c.runCommand(forcedImport + " --timeout 30s")
 }
 
 func TestDryRunReadsTheReplacedRowsFromTheOrigin(t *testing.T) {
@@ -87,4 +108,19 @@ func TestCorrectionReadsNoWholeParquetObjectIfItsHoldersAreSlow(t *testing.T) {
 	c.requestedBytes.Store(0)
 	c.runCommand("chunk import events manifest.jsonl --force --dry-run")
 	assert.Less(t, c.requestedBytes.Load(), int64(len(published)), "the leader has read the whole object")
+}
+
+func TestPausedHolderDelaysTheFailureOfACorrectionByTwoTimeouts(t *testing.T) {
+	c := startImportCluster(t)
+	published := buildPaddedRows(100, 20e3)
+	c.writeManifest("former.jsonl", 0, 100, published)
+	c.runCommand(forcedImport)
+	c.writeManifest("second.jsonl", 0, 100, buildPaddedRows(90, 20e3))
+	require.NoError(t, os.Remove(c.getPath("objects", "former.jsonl")))
+	require.NoError(t, syscall.Kill(c.worker.PID(), syscall.SIGSTOP))
+	t.Cleanup(func() { assert.NoError(t, syscall.Kill(c.worker.PID(), syscall.SIGCONT)) })
+	c.requestedBytes.Store(0)
+	assert.Contains(t, c.runFailingCommand(forcedImport), "repair that chunk's object, or set AllowShrink (--allow-shrink)")
+	// Each count requests the object once, and then waits for the worker for over 30 cycles.
+	assert.LessOrEqual(t, c.requestedBytes.Load()/int64(len(published)), int64(2), "the number of counts")
 }

@@ -77,6 +77,7 @@ func (c *Checker) checkObjectRepeatedly(check schedulercore.ObjectCheck) *pb.Obj
 		ctx, cancel = context.WithTimeout(ctx, check.HashTimeout)
 		defer cancel()
 	}
+	startedAt := time.Now()
 	report := c.confirmDescribedObject(ctx, check)
 	if report == nil {
 		report = c.checkObjectWithPeers(ctx, check)
@@ -85,6 +86,9 @@ func (c *Checker) checkObjectRepeatedly(check schedulercore.ObjectCheck) *pb.Obj
 		// The core spreads the checks of a pending version's refusal over time, without holding a slot.
 		if report.GetContentsWrong() || check.IsBackground {
 			ctxtime.Sleep(c.process.Context, c.process.GetSettings().Cycle)
+		} else if time.Since(startedAt) > c.process.GetTimeout() {
+			// Further timeouts would postpone both the start and the end of that time.
+			break
 		}
 		report = c.checkObjectWithPeers(c.process.Context, check)
 	}

@@ -37,6 +37,8 @@ type Checker struct {
 	backgroundReads   *rate.Limiter
 	rowCounts         *rowCountTable
 	copyCounts        *semaphore.Weighted
+	// objectVerifications has maxObjectVerifications slots.
+	objectVerifications *semaphore.Weighted
 	// hosts has a *hostState for each host of the configured origins.
 	hosts sync.Map
 	// isProbingOrigin allows one run of ObserveOriginFailure at a time.
@@ -52,7 +54,7 @@ func NewChecker(process *process.Process, driver *driver.Driver, peers *peers.Cl
 		process: process, driver: driver, peers: peers, origins: origins, archiveLocator: archiveLocator, openCopy: openCopy,
 		originClient: origin.NewClient(process.Credentials, "chunksched-scheduler"),
 		schemas:      newSchemaCache(), rowCounts: newRowCountTable(), largeSchemaChecks: semaphore.NewWeighted(maxLargeSchemaChecks),
-		copyCounts:       semaphore.NewWeighted(maxCopyCounts),
+		copyCounts: semaphore.NewWeighted(maxCopyCounts), objectVerifications: semaphore.NewWeighted(maxObjectVerifications),
 		backgroundReads:  rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),
 		objectCheckBytes: process.NewCounter("object_check_bytes_total", "Bytes that this scheduler has read from the origin to check objects."),
 		attestedObjects:  process.NewCounter("attested_objects_total", "Objects that this scheduler has checked by the origin's checksum, without reading them."),

@@ -39,6 +39,7 @@ var (
 	errWrongReference = errors.New("its object in the origin is missing or wrong")
 	errOriginNotRead  = errors.New("the origin has not been asked yet")
 	errNoCopy         = errors.New("no worker has a copy")
+	errSlowCopies     = errors.New("the holders are too slow")
 )
 
 // firstSource is the source that readOriginOrCopies reads first. Its value is the index of the origin's attempt.
@@ -58,11 +59,22 @@ func readOriginOrCopies[Result any](ctx context.Context, c *Checker, reference s
 	if reference.HasWrongObject {
 		originErr = errWrongReference
 	}
-	delay := minCopyHedgeDelay + time.Duration(byteCount/expectedCheckBytesPerSecond)*time.Second
-	result, err := hedge.Race(ctx, 2, delay, func(ctx context.Context, attempt int, _ func()) (result Result, _ error) {
+	hedgedByteCount := byteCount
+	if _, hasDeadline := ctx.Deadline(); first == copiesFirst && !hasDeadline {
+		// The second attempt reads the whole object, so the holders get as long as that would take.
+		hedgedByteCount = reference.Spec.GetSize()
+	}
+	delay := minCopyHedgeDelay + time.Duration(hedgedByteCount/expectedCheckBytesPerSecond)*time.Second
+	raceContext, cancelRace := context.WithCancelCause(ctx)
+	defer cancelRace(nil)
+	result, err := hedge.Race(raceContext, 2, delay, func(ctx context.Context, attempt int, _ func()) (result Result, _ error) {
 		if attempt == int(first) {
 			if !reference.HasWrongObject {
 				result, originErr = readOrigin(ctx)
+			}
+			if first == copiesFirst && errors.Is(originErr, errOtherContents) {
+				// The holders are overdue and the object is overwritten, so the change's deadline starts after one more timeout.
+				time.AfterFunc(c.getCopyResponseTimeout(), func() { cancelRace(errSlowCopies) })
 			}
 			return result, originErr
 		}
@@ -91,6 +103,10 @@ func readOriginOrCopies[Result any](ctx context.Context, c *Checker, reference s
 			reference.Spec.GetStart(), reference.Spec.GetEnd(), remedy, originErr.Error(), copyErr.Error()),
 		isDefinite: format.IsInvalid(copyErr) || hasNoCopy && isObjectLost,
 	}
+}
+
+func (c *Checker) getCopyResponseTimeout() time.Duration {
+	return stallTimeoutFactor*c.process.GetTimeout() + maxBudgetWaitCycles*c.process.GetSettings().Cycle
 }
 
 func (c *Checker) listCopies(version uint64) []schedulercore.Copy {
@@ -185,7 +201,7 @@ func (r *copyReader) readCopy(ctx context.Context, index int, start, end int64, 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responseTimeout := stallTimeoutFactor*r.checker.process.GetTimeout() + maxBudgetWaitCycles*r.checker.process.GetSettings().Cycle
+	responseTimeout := r.checker.getCopyResponseTimeout()
 	timer := time.AfterFunc(responseTimeout, cancel)
 	defer timer.Stop()
 	stallTimer := time.AfterFunc(minCopyHedgeDelay, onStall)

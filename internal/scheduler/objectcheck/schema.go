@@ -3,8 +3,6 @@ package objectcheck
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -130,8 +128,8 @@ func (c *Checker) readReferenceSchema(ctx context.Context, reference schedulerco
 		// Without a stored hash, only a read of the whole object verifies the origin's footer.
 		first = copiesFirst
 	}
-	schema, err := readReference(ctx, c, reference, first, schemaRemedy, format.ReadSchema, func(ctx context.Context, schema format.Schema) error {
-		return c.verifyOriginSchema(ctx, reference, schema)
+	schema, err := readReference(ctx, c, reference, first, schemaRemedy, format.ReadSchema, func(schema format.Schema) error {
+		return verifyOriginSchema(reference, schema)
 	})
 	if schema != nil && schema.EstimateSize() <= format.MaxCachedSchemaSize {
 		c.schemas.Add(identity, schema)
@@ -140,22 +138,9 @@ func (c *Checker) readReferenceSchema(ctx context.Context, reference schedulerco
 }
 
 // verifyOriginSchema fails if schema, which the origin has for reference, is that of an overwritten object.
-func (c *Checker) verifyOriginSchema(ctx context.Context, reference schedulercore.Reference, schema format.Schema) error {
-	switch stored := reference.SchemaHash; {
-	case reference.IsPending:
-		// Its own check verifies its object, and its hash may be only the publisher's statement.
-		return nil
-	case stored == 0:
-		object, err := c.openObject(ctx, reference.Spec)
-		if err != nil {
-			return err
-		}
-		hash := sha256.New()
-		if err := object.CopyRange(hash, 0, object.Size); err != nil {
-			return err
-		}
-		return compareSHA256(reference.Spec, hex.EncodeToString(hash.Sum(nil)))
-	case stored != schema.ComputeHash() && stored != schema.ComputeHashWithoutDurations():
+func verifyOriginSchema(reference schedulercore.Reference, schema format.Schema) error {
+	// A pending chunk's own check verifies its object, and its hash may be only the publisher's statement.
+	if stored := reference.SchemaHash; !reference.IsPending && stored != schema.ComputeHash() && stored != schema.ComputeHashWithoutDurations() {
 		return fmt.Errorf("%w: its schema differs from the published one", errOtherContents)
 	}
 	return nil

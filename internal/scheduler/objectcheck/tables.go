@@ -37,18 +37,22 @@ func IsRefusal(err error) bool {
 	return isContentsError(err) || isUnreadable && unreadable.isDefinite
 }
 
-// readReference is readOriginOrCopies for footers and directories. checkOriginResult, unless nil, detects an overwritten object.
+// readReference is readOriginOrCopies for footers and directories. With copiesFirst, the origin's result counts only if its whole
+// object has the SHA-256. With originFirst, checkOriginResult, unless nil, detects an overwritten object.
 func readReference[Result any](ctx context.Context, c *Checker, reference schedulercore.Reference, first firstSource, remedy string,
-	read func(*io.SectionReader, pb.ChunkFormat) (Result, error), checkOriginResult func(context.Context, Result) error,
+	read func(*io.SectionReader, pb.ChunkFormat) (Result, error), checkOriginResult func(Result) error,
 ) (Result, error) {
 	spec := reference.Spec
 	return readOriginOrCopies(ctx, c, reference, first, 0, remedy, func(ctx context.Context) (result Result, _ error) {
-		file, err := c.openTables(ctx, spec)
+		object, err := c.openObject(ctx, spec)
 		if err != nil {
 			return result, err
 		}
-		if result, err = read(file, spec.GetFormat()); err == nil && checkOriginResult != nil {
-			err = checkOriginResult(ctx, result)
+		if first == copiesFirst {
+			return readVerifiedObject(c, object, spec, read)
+		}
+		if result, err = read(openCachedObject(object), spec.GetFormat()); err == nil && checkOriginResult != nil {
+			err = checkOriginResult(result)
 		}
 		return result, err
 	}, func(file *io.SectionReader) (Result, error) {
@@ -122,8 +126,8 @@ func (c *Checker) compareTables(ctx context.Context, check schedulercore.ObjectC
 			return err
 		})
 	}
-	// No hash verifies the rows in the origin's footer. A check without a version is part of a call
-	// whose timeout a worker's limits could exceed, and the check of the pending version repeats it.
+	// Only a read of the whole object verifies the rows in the origin's footer. A check without a version is part of a
+	// call whose timeout that read or a worker's limits could exceed, and the check of the pending version repeats it.
 	first := copiesFirst
 	if check.Version == 0 {
 		first = originFirst
@@ -167,19 +171,14 @@ func markOverwritten(removed []schedulercore.Reference, added []*pb.ChunkSpec) {
 
 // readSiblingSizes does not wrap its error, because the sibling's own check classifies that.
 func (c *Checker) readSiblingSizes(ctx context.Context, chunk *pb.ChunkSpec) (sizes map[string]int64, _ error) {
-	file, err := c.openTables(ctx, chunk)
+	object, err := c.openObject(ctx, chunk)
 	if err == nil {
-		sizes, err = format.ReadTableSizes(file, chunk.GetFormat())
+		sizes, err = format.ReadTableSizes(openCachedObject(object), chunk.GetFormat())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the tables of chunk %d:%d: %s", chunk.GetStart(), chunk.GetEnd(), err.Error())
 	}
 	return sizes, nil
-}
-
-func (c *Checker) openTables(ctx context.Context, spec *pb.ChunkSpec) (*io.SectionReader, error) {
-	object, err := c.openObject(ctx, spec)
-	return openCachedObject(object), err
 }
 
 func openCachedObject(object origin.ObjectReader) *io.SectionReader {
