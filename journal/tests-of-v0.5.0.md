@@ -77,7 +77,7 @@ At a load average of about 275, three histories of one run had `stale_snapshot` 
 ## Leads, only read
 
 - After a rollback to the time of a fill, the first worker that reports ends the wait, even a new one.
-- A correction whose replaced rows nobody could count was pending after 100 cycles, although the manual fails it after 30 (seen twice). Opaque bytes that replace JSON Lines are compared only by size.
+- A correction whose replaced rows nobody could count was pending after 100 cycles, although the manual fails it after 30 (seen twice). Opaque bytes that replace JSON Lines are compared only by size. The first is [fixed](bugs/paused-holders-delay-failed-correction.md). The second repeats, but only if the publisher or the dataset states the format `opaque`, whose bytes have no rows. A further flag would break the programs that publish so, and the manual now states the rule.
 - After a link failure, a second run of an engine on the same worker may end an answer at the bytes already sent. The client leaves a plain answer with a `Content-Length` after 30 s of silence, although its gateway waits for 2 minutes.
 - Ordinary repairs may give scarce space to further copies before first ones. A trickling join can hold a correction. Frequent failovers may starve drains.
 - A wrong `--config` could make a copy of a cluster that v0.3.0 created, while its nodes are down.

@@ -6,10 +6,10 @@
 
 **Cause.** The leader took the replaced rows from the origin's footer, which no stored hash verifies.
 
-**Fix.** The check of a pending version reads that footer from a worker's copy first, with its proof.
+**Fix.** The check of a pending version reads that footer from a worker's copy first, with its proof. The origin's footer counts only if the whole object has the chunk's SHA-256, and the same bytes in the ranges that were read. That also holds for a footer that does not parse, which had waived the guards of a chunk without a copy and a stored schema hash. If the object is overwritten, the holders get the timeout of one more request. Then the check fails, and after 30 cycles the change does, with the name of the flag.
 
-**Cost.** A worker uploads about 64 KiB for each replaced Parquet or ZIP chunk, and slow holders delay its check by 3 s. A dry run still trusts the origin.
+**Failed attempts.** At first, the origin's footer decided if no holder had answered within 3 s, so a low `--upload-limit` brought the loss back. With the verification, but no limit on the holders' time, a footer of 100 kB at 2 kB/s kept the change pending for over two minutes.
 
-**Not fixed.** If no holder delivers the footer within 3 s, the origin's footer decides. Verifying it would take a read of the whole object in each such correction.
+**Cost.** A worker uploads about 64 KiB for each replaced Parquet or ZIP chunk. If the holders fail, or need over 3 s plus 1 s for each 10 MB of the chunk, the leader reads the whole object, eight at a time, and again in each repeated check. A chunk without a responsive holder needs `--allow-shrink` if its object is overwritten, or arrives at under 1 MB/s. A dry run still trusts the origin, so it can pass a correction that then fails.
 
-**Tests.** `TestOverwrittenObjectOfEqualSizeDoesNotLetACorrectionLoseRows`; `TestOverwrittenObjectDoesNotLetACorrectionLoseRowsIfItsHoldersAreSlow`, an expected failure.
+**Tests.** `TestOverwrittenObjectOfEqualSizeDoesNotLetACorrectionLoseRows`, `TestOverwrittenObjectDoesNotLetACorrectionLoseRowsIfItsHoldersAreSlow`, `TestOverwrittenObjectDoesNotLetACorrectionLoseRowsWithoutAHolder`, `TestReplacedRowsAreCountedInAnIntactObjectIfItsHoldersAreSlow`, `TestFooterInTheOriginCountsOnlyIfItHasThePublishedBytes`, `TestVerificationOfATricklingObjectTimesOut`.

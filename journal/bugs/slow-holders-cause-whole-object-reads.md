@@ -6,6 +6,6 @@
 
 **Cause.** Without that hash or a worker's proof, only the SHA-256 of the whole object verifies the origin's footer.
 
-**Not fixed.** Trusting that footer would again let a correction drop a column, and waiting for the holders would let their limits fail the call.
+**Not fixed.** Trusting that footer would again let a correction drop a column, and waiting for the holders would let their limits fail the call. The check of a submitted change gives the holders a further second for each 10 MB of the chunk, but [verifies the replaced rows](overwritten-footer-loses-rows.md) in the same way, also with a stored hash.
 
 **Test.** `TestCorrectionReadsNoWholeParquetObjectIfItsHoldersAreSlow`, an expected failure.
