@@ -1,35 +1,106 @@
 package e2e
 
 import (
+	"os"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/origin/origintest"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
-func TestEmptySchedulersAtNewAddressesFindTheArchiveOfAMovedOrigin(t *testing.T) {
-	testenv.ExpectFailure(t, "the schedulers have started a new cluster")
-	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
-	w.runCommand("dataset create acknowledged")
-	currentAddress, _ := origintest.StartFileOrigin(t, origin.Config{DataDirectory: w.getPath("moved"), PlainHTTP: true})
-	currentURL := "http://" + currentAddress
+// listMoveOfOrigin starts a file origin in dataDirectory, and lists the move to it in the schedulers' commands.
+func (w workspace) listMoveOfOrigin(dev *devCluster, dataDirectory string) (currentURL string) {
+	currentAddress, _ := origintest.StartFileOrigin(w.t, origin.Config{DataDirectory: dataDirectory, PlainHTTP: true})
+	currentURL = "http://" + currentAddress
 	for _, scheduler := range dev.getSchedulers() {
-		killNode(t, *scheduler)
 		scheduler.Command = append(removeFlag(scheduler.Command, "--origin"), "--origin", currentURL, "--origin", dev.getNode("origin").URL+"="+currentURL)
 	}
-	_, addresses := w.startSchedulersElsewhere(dev, func(node) string { return t.TempDir() })
-	flag := w.redirectClient(w.getPath("cluster", "client.yaml"), addresses)
-	var datasets string
-	waitUntil(t, "a leader lists the datasets", func() bool {
-		_, _, err := w.tryCommand("recover %s", flag)
-		if err == nil {
-			datasets, _, err = w.tryCommand("dataset list %s", flag)
-		}
-		return err == nil
-	})
-	require.Contains(t, datasets, "acknowledged", "the schedulers have started a new cluster")
+	return currentURL
+}
+
+// startEmptySchedulersElsewhere returns one of them, and the flag of their client.
+func (w workspace) startEmptySchedulersElsewhere(dev *devCluster, flags ...string) (scheduler node, flag string) {
+	schedulers, addresses := w.startSchedulersElsewhere(dev, func(node) string { return w.t.TempDir() }, flags...)
+	return schedulers[0], w.redirectClient(w.getPath("cluster", "client.yaml"), addresses)
+}
+
+func TestEmptySchedulersAtNewAddressesFindTheArchiveOfAMovedOrigin(t *testing.T) {
+	t.Parallel()
+	for name, prepareCluster := range map[string]func(w workspace, dev *devCluster) (flags []string){
+		"in the first epoch": func(workspace, *devCluster) []string { return nil },
+		"after a recovery": func(w workspace, dev *devCluster) []string {
+			w.rebootSchedulers(dev.getSchedulers(), keepDisk)
+			w.waitForEpoch(1)
+			return nil
+		},
+		"with the former origin as --archive": func(_ workspace, dev *devCluster) []string { return []string{"--archive", dev.getNode("origin").URL} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+			flags := prepareCluster(w, dev)
+			w.runCommand("dataset create acknowledged")
+			dev.killSchedulers(t)
+			currentURL := w.listMoveOfOrigin(dev, w.getPath("moved"))
+			_, flag := w.startEmptySchedulersElsewhere(dev, flags...)
+			var datasets string
+			waitUntil(t, "a leader lists the datasets", func() bool {
+				_, _, err := w.tryCommand("recover %s", flag)
+				if err == nil {
+					datasets, _, err = w.tryCommand("dataset list %s", flag)
+				}
+				return err == nil
+			})
+			require.Contains(t, datasets, "acknowledged", "the schedulers have started a new cluster")
+			waitUntil(t, "the archive has moved", func() bool {
+				status, _, _ := w.tryCommand("status %s", flag)
+				return strings.Contains(status, currentURL+"/_chunksched-archive")
+			})
+		})
+	}
+}
+
+func TestSchedulersAtNewAddressesRefuseAnOutdatedCopyInAMovedOrigin(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	require.NoError(t, os.CopyFS(w.getPath("moved", "objects"), os.DirFS(w.copyArchive(dev))))
+	w.runCommand("dataset create acknowledged")
+	dev.killSchedulers(t)
+	w.listMoveOfOrigin(dev, w.getPath("moved"))
+	scheduler, flag := w.startEmptySchedulersElsewhere(dev)
+	waitUntilNotReady(t, scheduler, "the archive belongs to the schedulers")
+	assert.Contains(t, w.runFailingCommand("recover %s", flag), "list that origin instead of its move")
+}
+
+func TestCopyWithAMovedOriginLeavesTheArchiveOfItsSource(t *testing.T) {
+	t.Parallel()
+	for name, declareCopy := range map[string]func(w workspace, dev *devCluster, currentURL string) (scheduler node){
+		"from a backup": func(w workspace, dev *devCluster, currentURL string) node {
+			scheduler, flag := w.startEmptySchedulersElsewhere(dev, "--archive", currentURL)
+			waitUntilNodeIsReady(w.t, scheduler)
+			w.runCommand("restore cluster.backup --as-copy --force %s", flag) // The new origin lacks the objects.
+			return scheduler
+		},
+		"from the source's archive": func(w workspace, dev *devCluster, _ string) node {
+			scheduler, flag := w.startEmptySchedulersElsewhere(dev)
+			waitUntilNotReady(w.t, scheduler, "--as-copy")
+			assert.Contains(w.t, w.runFailingCommand("recover %s", flag), "the archive's cluster is running")
+			assert.Contains(w.t, w.runCommand("recover --as-copy %s", flag), "become a copy")
+			return scheduler
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+			w.runCommand("backup cluster.backup")
+			scheduler := declareCopy(w, dev, w.listMoveOfOrigin(dev, w.getPath("moved")))
+			waitUntilNodeIsReady(t, scheduler)
+			assert.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
+		})
+	}
 }

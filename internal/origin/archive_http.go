@@ -22,6 +22,9 @@ const (
 	listParameter           = "list-after"
 )
 
+// errNotOnPlainServer is a status 404 from a server that is no file origin. It may be a proxy's, so it is not fs.ErrNotExist.
+var errNotOnPlainServer = fmt.Errorf("%w: %w", ErrUnusableStore, errReadOnly)
+
 // fileOriginStore is an ArchiveStore on a file origin.
 type fileOriginStore struct {
 	client *Client
@@ -72,6 +75,8 @@ func (s fileOriginStore) sendRequest(ctx context.Context, method, target string,
 	interfaceVersion, _ := strconv.Atoi(response.Header.Get(fileOriginHeader)) // Another server has version 0.
 	switch status := response.StatusCode; {
 	case isTransientStatus(status):
+	case interfaceVersion == 0 && status == http.StatusNotFound:
+		return nil, errNotOnPlainServer
 	case interfaceVersion == 0:
 		return nil, fmt.Errorf("%w: %w", ErrUnusableStore, errReadOnly)
 	case interfaceVersion < archiveInterfaceVersion:

@@ -27,6 +27,8 @@ const (
 	// maxArchiveReadBytes is higher, because release 0.4.0 could write larger segments.
 	maxArchiveReadBytes = 1<<31 - 2
 	fileURLPrefix       = "file://"
+	// probeDirectory and probeName name the object of ProbeStore, which precedes every archive.
+	probeDirectory, probeName = "probes", "conditional-write"
 	// The delays between createAttemptCount attempts double from firstCreateDelay. Their sum exceeds
 	// one second, because Cloudflare R2 admits one write a second to a key.
 	createAttemptCount = 6
@@ -77,6 +79,13 @@ func (s *Set) OpenArchiveStore(baseURL, name string) (ArchiveStore, error) {
 // OpenFormerArchiveStore opens a result of ArchiveStore.URL, and does not follow a moved origin.
 func (s *Set) OpenFormerArchiveStore(storeURL string) (ArchiveStore, error) {
 	return s.openArchiveStore(storeURL, "", false)
+}
+
+// IsArchiveStoreMoved reports whether OpenArchiveStore follows a moved origin for these arguments.
+func (s *Set) IsArchiveStoreMoved(baseURL, name string) bool {
+	current, currentErr := s.openArchiveStore(baseURL, name, true)
+	former, formerErr := s.openArchiveStore(baseURL, name, false)
+	return currentErr == nil && formerErr == nil && current.URL() != former.URL()
 }
 
 func (s *Set) openArchiveStore(baseURL, name string, followsMoves bool) (ArchiveStore, error) {
@@ -147,9 +156,14 @@ func ProbeStore(ctx context.Context, store ArchiveStore) error {
 	return err
 }
 
+// IsMirrorWithoutArchive reports whether a server that is no file origin answers for store, and denies that it has an archive's files.
+func IsMirrorWithoutArchive(ctx context.Context, store ArchiveStore) bool {
+	_, err := store.Read(ctx, probeDirectory+"/"+probeName)
+	return errors.Is(err, errNotOnPlainServer)
+}
+
 func probeCondition(ctx context.Context, store ArchiveStore) error {
-	const directory, name = "probes", "conditional-write"
-	key, second := directory+"/"+name, []byte(rand.Text())
+	key, second := probeDirectory+"/"+probeName, []byte(rand.Text())
 	if err := store.Create(ctx, key, []byte(rand.Text())); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -164,8 +178,8 @@ func probeCondition(ctx context.Context, store ArchiveStore) error {
 	if secondErr == nil || bytes.Equal(stored, second) {
 		return ErrConditionIgnored
 	}
-	names, err := store.List(ctx, directory, "")
-	if err == nil && !slices.Contains(names, name) {
+	names, err := store.List(ctx, probeDirectory, "")
+	if err == nil && !slices.Contains(names, probeName) {
 		return fmt.Errorf("%w: its listing omits an object that exists", ErrUnusableStore)
 	}
 	return err

@@ -19,21 +19,23 @@ type Locator struct {
 	// candidates has the archive of --archive, or else one for each origin.
 	candidates []*Archive
 	isExplicit bool
+	// isRelocated means that the move of an origin applies to --archive.
+	isRelocated bool
 }
 
 // NewLocator validates baseURL, the value of --archive, which may be empty. It contacts no store.
 // The CA's fingerprint is part of each path, so that clusters can share a store.
 func NewLocator(baseURL string, origins *origin.Set, credentials *pki.Credentials) (*Locator, error) {
 	name := fmt.Sprintf("%.8x", credentials.CAFingerprint())
-	stores := origins.ListArchiveStores(name)
+	stores, isRelocated := origins.ListArchiveStores(name), false
 	if baseURL != "" {
 		store, err := origins.OpenArchiveStore(baseURL, name)
 		if err != nil {
 			return nil, fmt.Errorf("--archive: %w", err)
 		}
-		stores = []origin.ArchiveStore{store}
+		stores, isRelocated = []origin.ArchiveStore{store}, origins.IsArchiveStoreMoved(baseURL, name)
 	}
-	locator := &Locator{origins: origins, credentials: credentials, isExplicit: baseURL != ""}
+	locator := &Locator{origins: origins, credentials: credentials, isExplicit: baseURL != "", isRelocated: isRelocated}
 	for _, store := range stores {
 		locator.candidates = append(locator.candidates, locator.newArchive(store))
 	}
@@ -42,6 +44,17 @@ func NewLocator(baseURL string, origins *origin.Set, credentials *pki.Credential
 
 // IsExplicit reports whether --archive names the store.
 func (l *Locator) IsExplicit() bool { return l.isExplicit }
+
+// NamesCurrentLocation reports whether --archive names the store itself, and not its location before the move of an origin.
+func (l *Locator) NamesCurrentLocation() bool { return l.isExplicit && !l.isRelocated }
+
+// IsMovedMirror reports whether former and its current location are both read-only servers without an archive.
+func (l *Locator) IsMovedMirror(ctx context.Context, former *Archive) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	current, err := l.OpenURL(former.URL())
+	return err == nil && origin.IsMirrorWithoutArchive(ctx, former.store) && origin.IsMirrorWithoutArchive(ctx, current.store)
+}
 
 // OpenURL returns the archive at a result of Archive.URL, or at its new location if its origin has moved.
 func (l *Locator) OpenURL(archiveURL string) (*Archive, error) {

@@ -56,6 +56,10 @@ func (m *Manager) isAtOtherURL(found *archive.Archive, head *archive.Head, archi
 
 // checkArchiveIsConfigured is for an archive whose head has the addresses of other schedulers.
 func (m *Manager) checkArchiveIsConfigured(ctx context.Context, found *archive.Archive, head *archive.Head) error {
+	if m.GetArchiveURL() == "" {
+		// The configuration has selected found, which may be the former location of a moved origin.
+		return nil
+	}
 	if configured, err := m.archiveLocator.Find(ctx, ""); err != nil || configured.URL() != found.URL() {
 		return fmt.Errorf("only the data directory names the archive %s, which belongs to the schedulers %v: if those are lost or have moved here, give that store to --archive; %s",
 			found.URL(), head.Schedulers, copyAdvice)
@@ -70,6 +74,9 @@ func (m *Manager) checkOwnership(ctx context.Context, found *archive.Archive, he
 			return err
 		}
 		if err := m.checkOwnersHaveStopped(ctx, head, addresses); err != nil {
+			return err
+		}
+		if err := m.checkFormerLocations(ctx, found, head, archived); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 )
 
 // This file covers the time between a scheduler's start with --origin OLD=NEW and the leader's move of the
@@ -22,24 +23,30 @@ const (
 
 // findUnmovedArchive returns the latest of found's former locations that have a later head, no pointer, and these schedulers'
 // addresses, which a copy of the cluster lacks. It returns nil if there is none. head is nil if found has no archive.
+// Other addresses suffice if the alternative is a new cluster. A recovery then waits for an administrator.
 // The error means that a location which does not answer may have the archive, so that no new cluster may start,
 // and no earlier location in its chain of moves may be used.
 func (m *Manager) findUnmovedArchive(ctx context.Context, found *archive.Archive, head *archive.Head, knownURL string) (latest *archive.Archive, latestHead *archive.Head, failure error) {
-	failures := map[*archive.Archive]error{}
+	failures, isEmpty := map[*archive.Archive]error{}, head == nil && knownURL == ""
+	hasOwnAddresses := false
 	for _, former := range m.archiveLocator.ListFormerLocations(found, head == nil) {
 		if knownURL != former.URL() && (knownURL != "" || head != nil && m.hasCompletedMove(ctx, found)) {
 			continue
 		}
 		formerHead, err := m.readFormerHead(ctx, former)
-		if err != nil && !errors.Is(err, archive.ErrNotFound) && head == nil && knownURL == "" && m.expectsFormerArchive() {
+		if err != nil && !errors.Is(err, archive.ErrNotFound) && isEmpty && m.expectsFormerArchive() && !m.isMovedMirror(ctx, former, err) {
 			failure = fmt.Errorf("%s has no archive, and its former location may have it (%s): repair that origin, or if it is lost, give each scheduler --archive", found.URL(), err.Error())
 			failures[former] = failure
 		}
 		if err != nil || formerHead.MovedTo != "" || head != nil && !isLaterHead(formerHead, head) {
 			continue
 		}
-		if (latest == nil || isLaterHead(formerHead, latestHead)) && hasArchivedAddresses(formerHead, m.getSchedulerAddresses()) {
-			latest, latestHead = former, formerHead
+		isOwn := hasArchivedAddresses(formerHead, m.getSchedulerAddresses())
+		if !isOwn && (hasOwnAddresses || !isEmpty || !m.mayReplaceSchedulersOf(formerHead)) {
+			continue
+		}
+		if latest == nil || isOwn != hasOwnAddresses || isLaterHead(formerHead, latestHead) {
+			latest, latestHead, hasOwnAddresses = former, formerHead, isOwn
 		}
 	}
 	if latest == nil {
@@ -57,6 +64,31 @@ func (m *Manager) findUnmovedArchive(ctx context.Context, found *archive.Archive
 func (m *Manager) expectsFormerArchive() bool {
 	clusterID, _ := ReadFormerClusterID(m.credentialsDirectory) // The start has failed if it is unreadable.
 	return clusterID != "" && !m.archiveLocator.IsExplicit()
+}
+
+// isMovedMirror takes the error of a read of former's head. A mirror that has not moved prevents no new cluster either.
+func (m *Manager) isMovedMirror(ctx context.Context, former *archive.Archive, err error) bool {
+	return errors.Is(err, archive.ErrUnusable) && m.archiveLocator.IsMovedMirror(ctx, former)
+}
+
+// mayReplaceSchedulersOf takes the head of a former location. A copy of its cluster has an --archive of its own, or has had another cluster ID.
+func (m *Manager) mayReplaceSchedulersOf(formerHead *archive.Head) bool {
+	clusterID, _ := ReadFormerClusterID(m.credentialsDirectory) // The start has failed if it is unreadable.
+	return !m.archiveLocator.NamesCurrentLocation() && (clusterID == "" || clusterID == formerHead.ClusterId)
+}
+
+// checkFormerLocations is for schedulers at new addresses, for which findUnmovedArchive keeps a copy in found, although it may be outdated.
+func (m *Manager) checkFormerLocations(ctx context.Context, found *archive.Archive, head *archive.Head, archived *catalog.Catalog) error {
+	if archived.ArchiveURL() == found.URL() {
+		return nil
+	}
+	for _, former := range m.archiveLocator.ListFormerLocations(found, false) {
+		if formerHead, err := m.readFormerHead(ctx, former); err == nil && formerHead.MovedTo == "" && isLaterHead(formerHead, head) {
+			return fmt.Errorf("the archive %s ends at sequence %d, and is a copy of %s, which ends at %d: list that origin instead of its move until the recovery has ended; %s",
+				found.URL(), head.LastSequence, former.URL(), formerHead.LastSequence, copyAdvice)
+		}
+	}
+	return nil
 }
 
 // formerLocation remembers whether reads of an archive's former location hang.
