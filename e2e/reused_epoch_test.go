@@ -8,13 +8,18 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // startDiskOfReusedEpoch rolls the archive back over lostRecoveryCount recoveries, begins epoch 1 again,
 // and then starts the only scheduler whose disk has the lost history.
 func (w workspace) startDiskOfReusedEpoch(lostRecoveryCount int) (third *node) {
+	schedulers := w.reuseEpoch(lostRecoveryCount)
+	w.startSchedulers(schedulers[2:], keepDisk)
+	return schedulers[2]
+}
+
+// reuseEpoch leaves the third scheduler stopped.
+func (w workspace) reuseEpoch(lostRecoveryCount int) []*node {
 	store := w.t.TempDir()
 	dev := w.startDev("--workers", "0", "--gateways", "0", "--set", "heartbeat_interval=500ms")
 	schedulers := dev.getSchedulers()
@@ -45,8 +50,7 @@ func (w workspace) startDiskOfReusedEpoch(lostRecoveryCount int) (third *node) {
 	}
 	w.startSchedulers(schedulers[:2], os.RemoveAll)
 	recoverWithoutWorkers()
-	w.startSchedulers(schedulers[2:], keepDisk)
-	return schedulers[2]
+	return schedulers
 }
 
 func TestStatusAdvisesToKeepADiskOfAReusedEpoch(t *testing.T) {
@@ -56,7 +60,6 @@ func TestStatusAdvisesToKeepADiskOfAReusedEpoch(t *testing.T) {
 }
 
 func TestLateDiskOfAReusedEpochRevealsARollback(t *testing.T) {
-	testenv.ExpectFailure(t, "the rollback is not reported")
 	w := newWorkspace(t)
 	w.startDiskOfReusedEpoch(2)
 	isReported := false
@@ -65,4 +68,67 @@ func TestLateDiskOfAReusedEpochRevealsARollback(t *testing.T) {
 		isReported = strings.Contains(output, "nodes have seen a longer archive")
 	}
 	assert.True(t, isReported, "the rollback is not reported")
+}
+
+func TestDiskOfAReusedEpochIsKeptUntilItsLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		lostRecoveryCount int
+		hasSecondRecovery bool
+	}{
+		"an equal epoch": {lostRecoveryCount: 1},
+		"a higher epoch": {lostRecoveryCount: 2},
+		"a lower epoch":  {lostRecoveryCount: 1, hasSecondRecovery: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			schedulers := w.reuseEpoch(test.lostRecoveryCount)
+			// The new history's sequence passes that of the disk.
+			for index := range 20 {
+				w.runCommand("dataset create later%d", index)
+			}
+			if test.hasSecondRecovery {
+				w.rebootSchedulers(schedulers[:2], keepDisk)
+				w.waitUntilStatusNames("to continue without any")
+				w.runCommand("recover")
+				w.waitForEpoch(2)
+			}
+			w.startSchedulers(schedulers[2:], keepDisk)
+			w.waitUntilStatusNames("nodes have seen a longer archive")
+			waitUntilDiskRefusesSeal(t, schedulers[2], "has acknowledged changes")
+			assert.Contains(t, w.runCommand("recover"), "The loss is accepted")
+			waitUntilNodeIsReady(t, *schedulers[2])
+			w.waitUntilStatusLacks("nodes have seen a longer archive")
+		})
+	}
+}
+
+func TestDiskOfAnAbandonedRecoveryRevealsNoRollback(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	outdatedStore, schedulers := w.copyArchive(dev), dev.getSchedulers()
+	w.putRows(100, 1)
+	w.waitUntilWorkerStoresProof(dev.getNode("worker-1"))
+	dev.killSchedulers(t)
+	currentStore := w.copyArchive(dev)
+	w.replaceArchive(dev, outdatedStore)
+	w.startSchedulers(schedulers, os.RemoveAll)
+	w.waitUntilStatusNames("nodes have seen a longer archive")
+	w.waitUntilSchedulersRecover()
+	dev.killSchedulers(t)
+	w.replaceArchive(dev, currentStore)
+	for _, scheduler := range schedulers[:2] {
+		require.NoError(t, os.RemoveAll(w.getPath("cluster", "pki", scheduler.Name, "last-epoch")))
+	}
+	w.startSchedulers(schedulers[:2], os.RemoveAll)
+	w.startSchedulers(schedulers[2:], keepDisk)
+	waitUntil(t, "the recovery has ended", func() bool {
+		stdout, _, _ := w.tryCommand("status")
+		require.NotContains(t, stdout, "nodes have seen a longer archive")
+		if strings.Contains(stdout, "from another recovery") {
+			w.runCommand("recover")
+		}
+		return strings.Contains(stdout, "1 alive") && !strings.Contains(stdout, "a recovery is")
+	})
+	w.putRows(200, 1)
 }

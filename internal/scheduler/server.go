@@ -166,6 +166,7 @@ func (s *server) openConsensus(config Config, listenAddress string) error {
 		ReadSeal:          s.recovery.ReadSeal,
 		Recover:           s.recovery.RecoverFromArchive,
 		CheckDisk:         s.recovery.CheckDisk,
+		CheckOtherBranch:  s.recovery.CheckOtherBranch,
 		GetArchiveURL:     s.recovery.GetArchiveURL,
 		GetDiskEvidence:   s.recovery.GetDiskEvidence,
 		OnDiskEvidence:    s.recovery.ObserveDiskEvidence,

@@ -81,7 +81,7 @@ func (n *Node) checkGreeting(sender *peer, hello *greeting) error {
 		return fmt.Errorf("scheduler %q has the members %v, but %q has %v", sender.name, hello.Members, n.config.Name, n.members)
 	}
 	sender.greeting.Store(hello)
-	if hello.DiskEvidence != nil && n.config.OnDiskEvidence != nil && getHistoryEpoch(hello.HistoryID) < getHistoryEpoch(n.applier.getHistoryID()) {
+	if n.config.OnDiskEvidence != nil && n.isEvidenceRelevant(hello) {
 		n.config.OnDiskEvidence(*hello.DiskEvidence)
 	}
 	if own := n.applier.getHistoryID(); own != "" && hello.HistoryID != "" && own != hello.HistoryID {

@@ -34,6 +34,14 @@ type Seal struct {
 type DiskEvidence struct {
 	Number   uint64 `json:"number"`
 	Sequence uint64 `json:"sequence"`
+	// OtherBranch is set if the disk has ended a recovery that the archive lacks. Numbers and sequences then compare nothing.
+	OtherBranch *Branch `json:"other_branch,omitempty"`
+}
+
+// Branch identifies the archive with which a disk was compared. HistoryID is that of Seal.
+type Branch struct {
+	ClusterID string `json:"cluster_id"`
+	HistoryID string `json:"history_id"`
 }
 
 // SealedError stops a node whose history is superseded. The next Open sets its log aside.
@@ -185,6 +193,26 @@ func (n *Node) getDiskEvidence() *DiskEvidence {
 	return n.config.GetDiskEvidence()
 }
 
+func (n *Node) hasPeerInOtherHistory() bool {
+	for _, p := range n.peers {
+		if hello := p.greeting.Load(); hello != nil && hello.HistoryID != "" && hello.HistoryID != n.applier.getHistoryID() {
+			return true
+		}
+	}
+	return false
+}
+
+// isEvidenceRelevant reports whether hello has DiskEvidence that may apply to this node's history.
+func (n *Node) isEvidenceRelevant(hello *greeting) bool {
+	if hello.DiskEvidence == nil {
+		return false
+	}
+	if branch := hello.DiskEvidence.OtherBranch; branch != nil {
+		return branch.HistoryID == n.GetSealedHistoryID()
+	}
+	return getHistoryEpoch(hello.HistoryID) < getHistoryEpoch(n.applier.getHistoryID())
+}
+
 // listWorkingMembers returns this node and the peers that answered their last poll, unless their disks have failed.
 func (n *Node) listWorkingMembers() []*nodeStatus {
 	statuses := []*nodeStatus{n.buildStatus()}
@@ -313,6 +341,11 @@ func (n *Node) followSeal() (*Seal, error) {
 	}
 	if seal == nil || !n.isSuperseded(seal.HistoryID) {
 		n.archive.expectsSeal.Store(false)
+		if seal != nil && seal.HistoryID != n.GetSealedHistoryID() && n.config.CheckOtherBranch != nil && n.hasPeerInOtherHistory() {
+			if err := n.config.CheckOtherBranch(n.ctx, n.newRecoveryInput(n.listWorkingMembers())); err != nil {
+				n.recordArchiveProblem(&n.archive.recoveryProblem, err)
+			}
+		}
 		return seal, nil
 	}
 	isFounder := slices.Contains(seal.FounderIDs, n.processID)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcheck"
 	"github.com/fathom-archive/chunksched/internal/scheduler/peers"
@@ -45,6 +46,10 @@ type Manager struct {
 	hasConsented atomic.Bool
 	// refusedSeal is the last seal that lacks records of this disk, or nil.
 	refusedSeal atomic.Pointer[sealRefusal]
+	// comparedBranch is the last archive with which CheckOtherBranch has compared this disk, or nil.
+	comparedBranch atomic.Pointer[consensus.Branch]
+	// otherBranchEpoch is the highest epoch of a peer's disk that is of another branch. The driver's mutex orders its writes.
+	otherBranchEpoch atomic.Uint64
 	// isMoveComplete is the result of hasCompletedMove, once that is true.
 	isMoveComplete atomic.Bool
 	// formerLocations maps a URL to its *formerLocation.

@@ -41,6 +41,9 @@ type sealPayload struct {
 	// IsFromEmptyDisk means that the nominee's disk named no archive, so that only the configuration has selected this one.
 	// Later seals repeat it until all members are founders, or a loss is accepted.
 	IsFromEmptyDisk bool `json:"is_from_empty_disk,omitempty"`
+	// PreviousEpoch and PreviousHistoryID are those of the head that this seal follows. An earlier release writes neither.
+	PreviousEpoch     uint64 `json:"previous_epoch,omitempty"`
+	PreviousHistoryID string `json:"previous_history_id,omitempty"`
 }
 
 // newSealPayload describes the seal that follows head, and continues from current.
@@ -105,7 +108,7 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 			payload.RecoveredNumber = min(payload.RecoveredNumber, rolledBackNumber)
 		}
 		// Without a known number, every earlier one counts as lost.
-		err = m.beginEpochAfterLoss(state, max(head.Epoch, lostEpoch), max(payload.RecoveredNumber, 1))
+		err = m.beginEpochAfterLoss(state, max(head.Epoch, lostEpoch, m.otherBranchEpoch.Load()), max(payload.RecoveredNumber, 1))
 	} else {
 		if rolledBackNumber != 0 {
 			state.Catalog().RecordRollback(rolledBackNumber)
@@ -143,6 +146,7 @@ func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog
 func (m *Manager) sealArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, state *placement.State, payload sealPayload) (err error) {
 	seal := archive.Seal{Epoch: state.Catalog().Epoch(), ClusterID: state.ClusterID(), Schedulers: m.process.GetSchedulerAddresses()}
 	payload.IsAuthorized, payload.IsFromEmptyDisk = recovery.IsAuthorized || recovery.IsCopy, m.isSealFromEmptyDisk(recovery, head, state.Catalog())
+	payload.PreviousEpoch, payload.PreviousHistoryID = head.Epoch, head.History
 	if payload.FounderIDs = recovery.FounderIDs; state.ClusterID() == head.ClusterId {
 		maps.Copy(seal.Schedulers, head.Schedulers)
 		payload.ReplacedClusterID = decodeSealPayload(head).ReplacedClusterID
