@@ -31,19 +31,22 @@ func (w workspace) startEmptySchedulersElsewhere(dev *devCluster, flags ...strin
 
 func TestEmptySchedulersAtNewAddressesFindTheArchiveOfAMovedOrigin(t *testing.T) {
 	t.Parallel()
-	for name, prepareCluster := range map[string]func(w workspace, dev *devCluster) (flags []string){
-		"in the first epoch": func(workspace, *devCluster) []string { return nil },
-		"after a recovery": func(w workspace, dev *devCluster) []string {
-			w.rebootSchedulers(dev.getSchedulers(), keepDisk)
-			w.waitForEpoch(1)
-			return nil
-		},
-		"with the former origin as --archive": func(_ workspace, dev *devCluster) []string { return []string{"--archive", dev.getNode("origin").URL} },
+	for name, test := range map[string]struct{ hasRecovery, hasArchiveFlag bool }{
+		"in the first epoch":                  {},
+		"after a recovery":                    {hasRecovery: true},
+		"with the former origin as --archive": {hasArchiveFlag: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)
 			dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
-			flags := prepareCluster(w, dev)
+			if test.hasRecovery {
+				w.rebootSchedulers(dev.getSchedulers(), keepDisk)
+				w.waitForEpoch(1)
+			}
+			var flags []string
+			if test.hasArchiveFlag {
+				flags = []string{"--archive", dev.getNode("origin").URL}
+			}
 			w.runCommand("dataset create acknowledged")
 			dev.killSchedulers(t)
 			currentURL := w.listMoveOfOrigin(dev, w.getPath("moved"))

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 // startDiskOfReusedEpoch rolls the archive back over lostRecoveryCount recoveries, begins epoch 1 again,
@@ -121,14 +124,20 @@ func TestDiskOfAnAbandonedRecoveryRevealsNoRollback(t *testing.T) {
 		require.NoError(t, os.RemoveAll(w.getPath("cluster", "pki", scheduler.Name, "last-epoch")))
 	}
 	w.startSchedulers(schedulers[:2], os.RemoveAll)
-	w.startSchedulers(schedulers[2:], keepDisk)
 	waitUntil(t, "the recovery has ended", func() bool {
 		stdout, _, _ := w.tryCommand("status")
-		require.NotContains(t, stdout, "nodes have seen a longer archive")
 		if strings.Contains(stdout, "from another recovery") {
 			w.runCommand("recover")
 		}
 		return strings.Contains(stdout, "1 alive") && !strings.Contains(stdout, "a recovery is")
 	})
-	w.putRows(200, 1)
+	epoch := nodeprotocol.GetEpoch(w.getStatus().Snapshot)
+	w.startSchedulers(schedulers[2:], keepDisk)
+	waitUntil(t, "the schedulers have heard the third", func() bool {
+		stdout, _, _ := w.tryCommand("status")
+		status, _ := fetchMonitoring(*schedulers[2], "/readyz")
+		return status == http.StatusOK || strings.Contains(stdout, "keep the data directory")
+	})
+	time.Sleep(5 * time.Second) // This covers the comparison of the disk, and several polls.
+	assert.Equal(t, epoch, nodeprotocol.GetEpoch(w.putRows(200, 1)))
 }
