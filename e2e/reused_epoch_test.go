@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -27,11 +26,6 @@ func (w workspace) reuseEpoch(lostRecoveryCount int) []*node {
 	dev := w.startDev("--workers", "0", "--gateways", "0", "--set", "heartbeat_interval=500ms")
 	schedulers := dev.getSchedulers()
 	w.restartWithArchive(schedulers, store)
-	recoverWithoutWorkers := func() {
-		w.waitUntilStatusNames("to continue without any")
-		w.runCommand("recover")
-		w.waitForEpoch(1)
-	}
 	dev.killSchedulers(w.t)
 	require.NoError(w.t, copyDisk(store))
 	for _, scheduler := range schedulers {
@@ -40,20 +34,31 @@ func (w workspace) reuseEpoch(lostRecoveryCount int) []*node {
 	w.waitUntilSchedulersRecover()
 	for range lostRecoveryCount {
 		w.rebootSchedulers(schedulers, keepDisk)
-		recoverWithoutWorkers()
+		w.recoverWithoutWorkers()
 		w.waitUntilSchedulersRecover()
 	}
 	w.runCommand("dataset create acknowledged")
 	w.waitUntilStatusNames("; 0 records")
 	w.waitUntilSchedulersRecover()
 	dev.killSchedulers(w.t)
+	w.recoverOnNewMachines(schedulers[:2], store)
+	return schedulers
+}
+
+func (w workspace) recoverWithoutWorkers() {
+	w.waitUntilStatusNames("to continue without any")
+	w.runCommand("recover")
+	w.waitForEpoch(1)
+}
+
+// recoverOnNewMachines rolls store back, and starts schedulers with empty disks and without the file last-epoch.
+func (w workspace) recoverOnNewMachines(schedulers []*node, store string) {
 	require.NoError(w.t, rollBackDisk(store))
-	for _, scheduler := range schedulers[:2] {
+	for _, scheduler := range schedulers {
 		require.NoError(w.t, os.RemoveAll(w.getPath("cluster", "pki", scheduler.Name, "last-epoch")))
 	}
-	w.startSchedulers(schedulers[:2], os.RemoveAll)
-	recoverWithoutWorkers()
-	return schedulers
+	w.startSchedulers(schedulers, os.RemoveAll)
+	w.recoverWithoutWorkers()
 }
 
 func TestStatusAdvisesToKeepADiskOfAReusedEpoch(t *testing.T) {
@@ -92,9 +97,7 @@ func TestDiskOfAReusedEpochIsKeptUntilItsLossIsAccepted(t *testing.T) {
 			}
 			if test.hasSecondRecovery {
 				w.rebootSchedulers(schedulers[:2], keepDisk)
-				w.waitUntilStatusNames("to continue without any")
-				w.runCommand("recover")
-				w.waitForEpoch(2)
+				w.recoverWithoutWorkers()
 			}
 			w.startSchedulers(schedulers[2:], keepDisk)
 			w.waitUntilStatusNames("nodes have seen a longer archive")
@@ -108,36 +111,22 @@ func TestDiskOfAReusedEpochIsKeptUntilItsLossIsAccepted(t *testing.T) {
 
 func TestDiskOfAnAbandonedRecoveryRevealsNoRollback(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
-	outdatedStore, schedulers := w.copyArchive(dev), dev.getSchedulers()
-	w.putRows(100, 1)
-	w.waitUntilWorkerStoresProof(dev.getNode("worker-1"))
+	store := t.TempDir()
+	dev := w.startDev("--workers", "0", "--gateways", "0", "--set", "heartbeat_interval=500ms")
+	schedulers := dev.getSchedulers()
+	w.restartWithArchive(schedulers, store)
 	dev.killSchedulers(t)
-	currentStore := w.copyArchive(dev)
-	w.replaceArchive(dev, outdatedStore)
+	require.NoError(t, copyDisk(store))
 	w.startSchedulers(schedulers, os.RemoveAll)
-	w.waitUntilStatusNames("nodes have seen a longer archive")
-	w.waitUntilSchedulersRecover()
-	dev.killSchedulers(t)
-	w.replaceArchive(dev, currentStore)
-	for _, scheduler := range schedulers[:2] {
-		require.NoError(t, os.RemoveAll(w.getPath("cluster", "pki", scheduler.Name, "last-epoch")))
+	w.waitUntilStatusNames("to continue without any")
+	for _, scheduler := range schedulers {
+		waitUntilDiskNamesArchive(t, scheduler, store)
 	}
-	w.startSchedulers(schedulers[:2], os.RemoveAll)
-	waitUntil(t, "the recovery has ended", func() bool {
-		stdout, _, _ := w.tryCommand("status")
-		if strings.Contains(stdout, "from another recovery") {
-			w.runCommand("recover")
-		}
-		return strings.Contains(stdout, "1 alive") && !strings.Contains(stdout, "a recovery is")
-	})
-	epoch := nodeprotocol.GetEpoch(w.getStatus().Snapshot)
+	dev.killSchedulers(t)
+	w.recoverOnNewMachines(schedulers[:2], store)
 	w.startSchedulers(schedulers[2:], keepDisk)
-	waitUntil(t, "the schedulers have heard the third", func() bool {
-		stdout, _, _ := w.tryCommand("status")
-		status, _ := fetchMonitoring(*schedulers[2], "/readyz")
-		return status == http.StatusOK || strings.Contains(stdout, "keep the data directory")
-	})
+	w.waitUntilStatusNames("keep the data directory of " + schedulers[2].Name)
 	time.Sleep(5 * time.Second) // This covers the comparison of the disk, and several polls.
-	assert.Equal(t, epoch, nodeprotocol.GetEpoch(w.putRows(200, 1)))
+	w.runCommand("dataset create later")
+	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(w.getStatus().Snapshot))
 }
