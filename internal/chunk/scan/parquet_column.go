@@ -51,7 +51,7 @@ type columnReader struct {
 	rowCount    int64
 	// dictionaryHeaderSize is how far the last page may exceed extent. Old versions of parquet-mr omit that header from the size.
 	dictionaryHeaderSize int64
-	// pages are from the offset index, if that has been read.
+	// pages are from the offset index, if that has been read and gives each page a row.
 	pages []parquet.PageLocation
 	// needed are the bytes that a read may extend over.
 	needed []span
@@ -84,15 +84,19 @@ func (c *columnReader) setOffsetIndex(encoded []byte) error {
 	if _, err := format.DecodeThrift(encoded, &index); err != nil {
 		return c.newDefect("its offset index cannot be decoded: %v", err)
 	}
-	previous := parquet.PageLocation{Offset: c.extent.start}
+	previous, hasEmptyPage := parquet.PageLocation{Offset: c.extent.start}, false
 	for number, page := range index.PageLocations {
 		isOrdered := page.Offset >= previous.Offset+int64(previous.CompressedPageSize) && page.FirstRowIndex >= previous.FirstRowIndex
 		if !isOrdered || page.CompressedPageSize <= 0 || page.Offset > c.extent.end-int64(page.CompressedPageSize) || page.FirstRowIndex > c.rowCount || number == 0 && page.FirstRowIndex != 0 {
 			return c.newDefect("its offset index is invalid at page %d", number)
 		}
+		// Some writers give every page the first row 0, and an index with empty pages cannot be told from theirs.
+		hasEmptyPage = hasEmptyPage || number > 0 && page.FirstRowIndex == previous.FirstRowIndex || page.FirstRowIndex == c.rowCount
 		previous = page
 	}
-	c.pages = index.PageLocations
+	if !hasEmptyPage {
+		c.pages = index.PageLocations
+	}
 	return nil
 }
 

@@ -167,12 +167,14 @@ func (c *cursor) loadPage(row int64) error {
 	if err := column.job.yieldProcessor(); err != nil {
 		return err
 	}
+	var indexedRows span
 	if pages := column.pages; len(pages) > 0 && c.offset >= pages[0].Offset {
-		page := pages[sort.Search(len(pages), func(index int) bool { return pages[index].FirstRowIndex > row })-1]
+		number := sort.Search(len(pages), func(index int) bool { return pages[index].FirstRowIndex > row }) - 1
+		page := pages[number]
 		if page.Offset < c.offset || page.Offset == c.offset && page.FirstRowIndex != c.nextRow {
 			return column.newDefect("its offset index contradicts its pages")
 		}
-		c.offset, c.nextRow = page.Offset, page.FirstRowIndex
+		c.offset, c.nextRow, indexedRows = page.Offset, page.FirstRowIndex, column.getPageRows(number)
 	}
 	header, dataOffset, err := column.readPageHeader(c.offset)
 	if err != nil {
@@ -190,6 +192,9 @@ func (c *cursor) loadPage(row int64) error {
 		return column.newDefect("a page has %d values", count)
 	case header.Type == parquet.DictionaryPage && header.DictionaryPageHeader.Valid && !c.hasDictionary:
 	case header.Type == parquet.DataPage && header.DataPageHeader.Valid, header.Type == parquet.DataPageV2 && header.DataPageHeaderV2.Valid:
+		if indexedRows.end > 0 && int64(count) != indexedRows.end-indexedRows.start {
+			return column.newDefect("a page has %d rows, and its offset index states %d", count, indexedRows.end-indexedRows.start)
+		}
 		if count == 0 || column.repetitionLevel == 0 && c.nextRow+int64(count) <= row {
 			c.nextRow += int64(count)
 			return nil
