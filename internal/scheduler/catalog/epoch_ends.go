@@ -46,6 +46,16 @@ func (c *Catalog) FindRollback(number, sequence uint64) uint64 {
 	return 0
 }
 
+// FindSequenceRollback is FindRollback for a worker without a proof. Its epoch shows no rollback, because that recovery may never have ended.
+func (c *Catalog) FindSequenceRollback(epoch, sequence uint64) uint64 {
+	for _, end := range c.epochEnds {
+		if nodeprotocol.GetEpoch(end.GetEpochStart()) <= epoch && epoch < nodeprotocol.GetEpoch(end.GetNextStart()) && sequence > end.GetLastSequence() {
+			return max(end.GetLastNumber(), 1)
+		}
+	}
+	return 0
+}
+
 // ListLostNumbers is the function of that name for this catalog.
 func (c *Catalog) ListLostNumbers() []*pb.NumberRange {
 	return ListLostNumbers(c.lostHistories, c.epochEnds)

@@ -27,7 +27,7 @@ func hashRevocations(names []string) []byte {
 func (c *Core) computeProofMAC(clusterID string, proof *pb.ArchiveProof) []byte {
 	const macLength = 16
 	hash := hmac.New(sha256.New, c.config.ProofKey)
-	fmt.Fprintf(hash, "%q %d %d %d %x", clusterID, proof.GetEpochStart(), proof.GetSequence(), proof.GetNumber(), proof.GetRevocationsDigest())
+	fmt.Fprintf(hash, "%q %d %d %d %x %d", clusterID, proof.GetEpochStart(), proof.GetSequence(), proof.GetNumber(), proof.GetRevocationsDigest(), proof.GetLossNumbers())
 	return hash.Sum(nil)[:macLength]
 }
 
@@ -44,6 +44,9 @@ func (c *Core) buildArchiveProof(barrier *pb.Barrier) *pb.ArchiveProof {
 	// Each new proof costs every worker a write.
 	if barrier.GetPeriodic() && len(c.state.UnarchivedRecords()) > 0 {
 		proof.Number = c.state.Number()
+	}
+	for _, loss := range c.state.Catalog().LostHistories() {
+		proof.LossNumbers = append(proof.LossNumbers, loss.GetNextNumber())
 	}
 	proof.RevocationsDigest = hashRevocations(c.state.RevokedNodes())
 	proof.Mac = c.computeProofMAC(c.state.ClusterID(), proof)
@@ -64,6 +67,7 @@ func (c *Core) verifyEvidence(proof *pb.ArchiveProof, revokedNames []string) nod
 	// The copy has no unknown fields, which could have any size.
 	evidence := nodeEvidence{proof: &pb.ArchiveProof{
 		EpochStart: proof.EpochStart, Sequence: proof.Sequence, Number: proof.Number, RevocationsDigest: proof.RevocationsDigest, Mac: proof.Mac,
+		LossNumbers: proof.LossNumbers,
 	}}
 	if bytes.Equal(proof.GetRevocationsDigest(), hashRevocations(revokedNames)) {
 		evidence.revokedNames = revokedNames
@@ -75,7 +79,8 @@ func (c *Core) verifyEvidence(proof *pb.ArchiveProof, revokedNames []string) nod
 func (c *Core) lacksProvenHistory(proof *pb.ArchiveProof) bool {
 	current := c.state.Catalog()
 	switch {
-	case proof == nil, current.IsLossAcceptedFor(proof.GetEpochStart()):
+	// A history that continues the last loss is no part of it, whatever its clock was.
+	case proof == nil, current.IsLossAcceptedFor(proof.GetEpochStart()) && !slices.Contains(proof.GetLossNumbers(), c.getLastLossNumber()):
 		return false
 	// No proof is issued before the end of a recovery is archived.
 	case c.findProvenRollback(proof) != 0, current.IsRecoveringFromLoss():

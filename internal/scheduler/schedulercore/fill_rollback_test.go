@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
@@ -109,4 +110,113 @@ func TestSecondFillIsNoRollbackOfTheFirst(t *testing.T) {
 			assert.NotContains(t, h.getStatus().GetRestoreWaitingReason(), "longer archive")
 		}
 	}
+}
+
+func (h *harness) requireWaitForLongerArchive() {
+	h.t.Helper()
+	h.runFor(time.Minute)
+	require.True(h.t, h.machine.State().IsRestoring(), "the rolled-back archive is served")
+	h.requireRollbackRefusal()
+}
+
+func TestRollbackToAFillIsRefusedAfterALossOnAnEarlierClock(t *testing.T) {
+	const fillOffset, secondLossOffset = 1e6, 5e5
+	h := newHarness(t, 6)
+	h.beginEpochAt(h.encodeBackup(), 65, fillOffset, true)
+	archived := h.encodeBackup()
+	h.requireEndOfRecovery()
+	h.beginEpochAt(h.encodeBackup(), 130, secondLossOffset, true)
+	h.requireEndOfRecovery()
+	proof := h.commitWithProof()
+	// The harness would carry a pending batch of reports into the next epoch.
+	h.freezeWorkers(0)
+	h.runFor(2 * time.Second)
+	h.beginEpochAt(archived, 131, 3e6, false)
+	h.restartWithProof(proof)
+	h.requireWaitForLongerArchive()
+}
+
+// A worker up to v0.4.0 stores an epoch and the sequence of its last heartbeat, but no proof.
+func TestWorkersWithoutProofsRevealARollbackToTheTimeOfAFill(t *testing.T) {
+	for _, storedEpoch := range []uint64{65, 66} {
+		h := newHarness(t, 3)
+		archived, _ := h.commitAfterFill(0)
+		sequence := h.workers[0].announcedSequence
+		h.beginEpochAt(archived, 66, 3e6, false)
+		h.restartWithoutProof(3, storedEpoch, sequence)
+		h.requireWaitForLongerArchive()
+
+		_, err := h.core.WaiveWorkerMajority(h.now)
+		require.NoError(t, err)
+		require.True(t, h.core.IsLossAccepted())
+		h.beginEpochAt(h.encodeBackup(), 131, 4e6, true)
+		h.beginEpochAt(h.encodeBackup(), 132, 5e6, false)
+		h.restartWithoutProof(3, 131, sequence)
+		h.requireEndOfRecovery()
+	}
+}
+
+func TestLateWorkersWithoutProofsRevealARollbackToTheTimeOfAFill(t *testing.T) {
+	h := newHarness(t, 3)
+	archived, _ := h.commitAfterFill(0)
+	sequence := h.workers[0].announcedSequence
+	h.beginEpochAt(archived, 66, 3e6, false)
+	h.requireEndOfRecovery()
+	h.restartWithoutProof(3, 65, sequence)
+	h.runFor(10 * time.Second)
+	require.Equal(t, 1, h.lostCommitsCount)
+}
+
+func TestOneWorkerCannotClaimARollbackToTheTimeOfAFill(t *testing.T) {
+	h := newHarness(t, 3)
+	archived, _ := h.commitAfterFill(0)
+	sequence := h.workers[0].announcedSequence
+	h.beginEpochAt(archived, 66, 3e6, false)
+	h.restartWithoutProof(1, 65, sequence)
+	h.requireEndOfRecovery()
+	require.Zero(t, h.lostCommitsCount)
+}
+
+func TestInterruptedFillIsNoRollbackForWorkersWithoutProofs(t *testing.T) {
+	for _, hasEarlierFill := range []bool{false, true} {
+		h := newHarness(t, 3)
+		backup := h.encodeBackup()
+		if hasEarlierFill {
+			h.beginEpochAt(backup, 65, 1e6, true)
+			h.requireEndOfRecovery()
+		}
+		for range 10 {
+			h.commitWithProof()
+		}
+		lostSequence := h.workers[0].announcedSequence
+		h.beginEpochAt(backup, 65, 2e6, true)
+		h.beginEpochAt(h.encodeBackup(), 66, 3e6, false)
+		// They have stored the fill's epoch, and return during the recovery and after it.
+		for range 2 {
+			h.restartWithoutProof(3, 65, lostSequence)
+			h.requireEndOfRecovery()
+		}
+		require.Zero(t, h.lostCommitsCount)
+	}
+}
+
+func TestRecoveryAfterAFillAcceptsTheSequenceThatWasAnnounced(t *testing.T) {
+	h := newHarness(t, 3)
+	h.commitAfterFill(0)
+	sequence := h.workers[0].announcedSequence
+	h.beginEpochAt(h.encodeBackup(), 66, 3e6, false)
+	for range 2 {
+		h.restartWithoutProof(3, 65, sequence)
+		h.requireEndOfRecovery()
+	}
+	require.Zero(t, h.lostCommitsCount)
+}
+
+func TestProofWithForgedLossNumbersStopsNoFill(t *testing.T) {
+	h := newHarness(t, 6)
+	backup, forged := h.encodeBackup(), proto.CloneOf(h.commitWithProof())
+	h.beginEpochAt(backup, 65, 1e6, true)
+	forged.LossNumbers = []uint64{h.machine.State().Catalog().EpochStart()}
+	h.restartWithProof(forged)
+	h.requireEndOfRecovery()
 }

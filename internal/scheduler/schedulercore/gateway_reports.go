@@ -113,7 +113,7 @@ func (l *leader) trackGatewayProcess(report *pb.GatewayReport, now time.Duration
 
 func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duration) {
 	if report.GetApplied() != 0 {
-		l.observeRollback(l.core.findRollback(report.GetApplied(), report.GetArchivedSequence()))
+		l.observeRollback(l.core.findGatewayRollback(report))
 		if current := l.state.Catalog(); current.IsRecoveringFromLoss() && report.GetArchivedSequence() != 0 && !current.IsLossAcceptedFor(report.GetApplied()) {
 			// Below command version 5, findRollback has no epoch ends.
 			l.recovery.isRollbackProven = true

@@ -1,6 +1,7 @@
 package schedulercore
 
 import (
+	"math"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -19,6 +20,8 @@ type gatewayStream struct {
 	streamHeader
 	// isSynchronized means that the gateway has been sent the newest snapshot.
 	isSynchronized bool
+	// mayRevealRollback means that the gateway's snapshot may have changes that a recovery lacked, so that it must keep it.
+	mayRevealRollback bool
 	reportQueue
 	offer *pb.SnapshotOffer
 	// reportedNumber is the applied number of the last report.
@@ -52,6 +55,8 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 		return nil
 	}
 	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, lacksParts: lacksParts, offer: hello.GetOffer()}
+	// Only the first report has the gateway's sequence.
+	stream.mayRevealRollback = hello.GetApplied() != 0 && c.findRollback(hello.GetApplied(), math.MaxUint64) != 0
 	c.gateways.add(stream)
 	c.synchronizeGateway(stream)
 	return nil
@@ -77,6 +82,10 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
 	confirmsEpoch := nodeprotocol.GetEpoch(stream.reportedNumber) < nodeprotocol.GetEpoch(report.GetApplied())
 	stream.reportedNumber = report.GetApplied()
+	if stream.mayRevealRollback && c.findGatewayRollback(report) == 0 {
+		stream.mayRevealRollback = false
+		c.synchronizeGateway(stream)
+	}
 	c.queueGatewayReport(report, confirmsChange || confirmsEpoch, now)
 }
 

@@ -27,9 +27,9 @@ type sharedSnapshot struct {
 }
 
 // synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
-// it or has no snapshot to publish.
+// it, has no snapshot to publish, or may lack changes that the gateway has.
 func (c *Core) synchronizeGateway(stream *gatewayStream) {
-	if c.state.IsRestoring() || c.state.Number() < stream.applied {
+	if c.state.IsRestoring() || stream.mayRevealRollback || c.state.Number() < stream.applied {
 		return
 	}
 	stream.isSynchronized = true

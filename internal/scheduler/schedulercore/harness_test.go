@@ -83,6 +83,8 @@ type scriptedWorker struct {
 	refusesGateways bool
 	// proof is that of its last heartbeat with one.
 	proof *pb.ArchiveProof
+	// announcedSequence is the last nonzero archived sequence of a heartbeat. It is not reported.
+	announcedSequence uint64
 }
 
 const gatewayStream = 1000
@@ -141,6 +143,7 @@ func (h *harness) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerU
 	if heartbeat := update.GetHeartbeat(); heartbeat != nil && !worker.isFrozen {
 		worker.position, worker.challenge = cmp.Or(heartbeat.Position, worker.position), cmp.Or(heartbeat.Challenge, worker.challenge)
 		worker.proof = cmp.Or(heartbeat.ArchiveProof, worker.proof)
+		worker.announcedSequence = cmp.Or(heartbeat.ArchivedSequence, worker.announcedSequence)
 		worker.isReportDue = worker.isReportDue || heartbeat.ReportNow
 		if heartbeat.AcknowledgedSequence != 0 {
 			worker.leaseExpiresAt = time.Duration(heartbeat.AcknowledgedSequence) + h.machine.State().Settings().WitnessLease()

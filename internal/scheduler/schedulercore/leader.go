@@ -92,6 +92,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
 	l.recovery, l.fence = resumeRecovery(core.timers, now), newFence(now)
 	l.fence.extendedLeaseNames = current.Catalog().Roster().GetExtendedLeaseNames()
+	l.resumeRollbackClaims(core.timers)
 	l.archive = newArchiveProgress(current, now)
 	l.oldGateway = resumeOldGatewayTimer(core, now)
 	l.workers.initialize(core, now)
@@ -246,7 +247,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	// A worker without a delta learns a number from the next heartbeat.
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
 	for _, report := range batch.GetWorkers() {
-		l.observeArchivedSequence(report.GetName(), max(report.GetArchivedSequence(), report.GetStoredArchivedSequence()))
+		l.observeWorkerSequence(report)
 		// A follower of an earlier release forwards these fields unverified.
 		l.observeEvidence(l.core.verifyEvidence(report.GetArchiveProof(), report.GetRevokedNodes()))
 		l.observeWorkerContact(report, now)
@@ -265,6 +266,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	for _, report := range batch.GetObjects() {
 		l.receiveObjectReport(report, now)
 	}
+	l.checkRollbackClaims()
 	l.updateWitnessedSequence(now)
 	l.recordCommitteeProof(now)
 	l.startObjectChecks()

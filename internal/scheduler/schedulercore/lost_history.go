@@ -7,6 +7,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file covers a recovery from a backup, or from an archive that was rolled back. Only the nodes know of the history that followed it.
@@ -30,16 +31,21 @@ func (c *Core) findRollback(number, sequence uint64) uint64 {
 	return current.FindRollback(number, sequence)
 }
 
+// findGatewayRollback needs no sequence for an epoch that the catalog has skipped: a gateway gets a snapshot only after the end of a recovery.
+func (c *Core) findGatewayRollback(report *pb.GatewayReport) uint64 {
+	return c.findRollback(report.GetApplied(), max(report.GetArchivedSequence(), 1))
+}
+
 // observeRollback takes a result of findRollback. After the end of a recovery it starts another, which waits for an administrator.
 func (l *leader) observeRollback(lastKnownNumber uint64) {
 	if lastKnownNumber == 0 {
 		return
 	}
-	if known := l.core.GetRolledBackNumber(); l.state.IsRestoring() && l.state.CommandVersion() >= 5 && (known == 0 || lastKnownNumber < known) {
+	if known := l.getProvenRolledBackNumber(); l.state.IsRestoring() && l.state.CommandVersion() >= 5 && (known == 0 || lastKnownNumber < known) {
 		// The witness may never report to the next leader.
 		l.core.output.Propose(placement.NewEffectCommand(catalog.NewRollbackEffect(lastKnownNumber)))
 	}
-	l.witnesses.rolledBackNumber = min(cmp.Or(l.witnesses.rolledBackNumber, lastKnownNumber), lastKnownNumber)
+	l.witnesses.rolledBackNumber = selectLowerNonzero(l.witnesses.rolledBackNumber, lastKnownNumber)
 	if !l.state.IsRestoring() && !l.fence.hasConflict {
 		l.reportLostCommits()
 	}
@@ -47,12 +53,18 @@ func (l *leader) observeRollback(lastKnownNumber uint64) {
 
 // GetRolledBackNumber returns catalog.RolledBackNumber for the next seal.
 func (c *Core) GetRolledBackNumber() uint64 {
-	stored := c.state.Catalog().RolledBackNumber()
-	if c.leader == nil || c.leader.witnesses.rolledBackNumber == 0 {
-		return stored
+	if c.leader == nil {
+		return c.state.Catalog().RolledBackNumber()
 	}
-	return min(cmp.Or(stored, c.leader.witnesses.rolledBackNumber), c.leader.witnesses.rolledBackNumber)
+	return selectLowerNonzero(c.leader.getProvenRolledBackNumber(), c.leader.findClaimedRollback())
 }
+
+// getProvenRolledBackNumber omits the claims that further or revoked workers can still outvote.
+func (l *leader) getProvenRolledBackNumber() uint64 {
+	return selectLowerNonzero(l.state.Catalog().RolledBackNumber(), l.witnesses.rolledBackNumber)
+}
+
+func selectLowerNonzero(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // observeLostNumber takes a number that witness has from before this recovery. Only that of a gateway shows
 // a publication: a worker also stores the epoch of a recovery that has never ended.

@@ -135,6 +135,7 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 		Overloaded:             now < l.grace.overloadEndsAt,
 		RestoreMilliseconds:    l.recovery.encodeTimer(now),
 		OldGatewayMilliseconds: l.oldGateway.encodeTimer(now),
+		RollbackClaims:         l.listRollbackClaims(),
 	}
 	if l.isInGrace(now) {
 		timers.GraceMilliseconds = (now - l.grace.startedAt).Milliseconds()

@@ -27,6 +27,8 @@ type witnessTable struct {
 	recordedNumber uint64
 	// rolledBackNumber is the lowest nonzero result of findRollback in this term, or zero.
 	rolledBackNumber uint64
+	// rollbackClaims is that of pb.LeaderTimers.
+	rollbackClaims map[string]uint64
 }
 
 // recordIssuedNumbers follows commits without a record by an empty one, which a rewound leader then finds in the archive.

@@ -226,7 +226,7 @@ func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 		heartbeat.ReportNow = barrier.GetFirstOfTerm() || barrier.GetRequestsVotes() && c.committee.memberLeases[stream.name] != 0
 		// A proof of this epoch would replace the worker's evidence.
 		if c.findProvenRollback(stream.evidence.proof) == 0 {
-			heartbeat.ArchivedSequence, heartbeat.ArchiveProof = proof.GetSequence(), proof
+			heartbeat.ArchivedSequence, heartbeat.ArchiveProof = c.tagSequence(proof.GetSequence()), proof
 		}
 		if stream.hasRoute {
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)

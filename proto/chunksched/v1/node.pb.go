@@ -260,7 +260,9 @@ type ArchiveProof struct {
 	// A message authentication code of the cluster ID and the other fields.
 	Mac []byte `protobuf:"bytes,4,opt,name=mac,proto3" json:"mac,omitempty"`
 	// A committed snapshot number that the archive may lack, or zero. It orders the proofs of one sequence.
-	Number        uint64 `protobuf:"varint,160,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,160,opt,name=number,proto3" json:"number,omitempty"`
+	// LostHistory.next_number of each accepted loss that this history continues.
+	LossNumbers   []uint64 `protobuf:"varint,610,rep,packed,name=loss_numbers,json=lossNumbers,proto3" json:"loss_numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *ArchiveProof) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *ArchiveProof) GetLossNumbers() []uint64 {
+	if x != nil {
+		return x.LossNumbers
+	}
+	return nil
 }
 
 // SnapshotOffer describes a snapshot that a gateway has, but does not serve.
@@ -602,6 +611,7 @@ type Heartbeat struct {
 	// A new leader asks for a report without delay.
 	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
 	// The catalog sequence that the archive has reached. Zero during a recovery.
+	// For a worker, the highest 24 bits identify the last accepted loss, from command version 5 on.
 	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// Workers only, with archived_sequence.
 	ArchiveProof *ArchiveProof `protobuf:"bytes,151,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
@@ -4077,6 +4087,8 @@ type LeaderTimers struct {
 	SilentReadMilliseconds int64  `protobuf:"varint,521,opt,name=silent_read_milliseconds,json=silentReadMilliseconds,proto3" json:"silent_read_milliseconds,omitempty"`
 	// The lowest oldest_readable of the gateways in contact.
 	OldestReadable uint64 `protobuf:"varint,522,opt,name=oldest_readable,json=oldestReadable,proto3" json:"oldest_readable,omitempty"`
+	// For each worker whose archived sequence has shown a rollback, the last number before the recovery that lacked it.
+	RollbackClaims map[string]uint64 `protobuf:"bytes,610,rep,name=rollback_claims,json=rollbackClaims,proto3" json:"rollback_claims,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4179,6 +4191,13 @@ func (x *LeaderTimers) GetOldestReadable() uint64 {
 		return x.OldestReadable
 	}
 	return 0
+}
+
+func (x *LeaderTimers) GetRollbackClaims() map[string]uint64 {
+	if x != nil {
+		return x.RollbackClaims
+	}
+	return nil
 }
 
 // WorkerPenalty describes a worker whose last download failed or stalled.
@@ -4827,14 +4846,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\bis_stale\x18\xb1\x04 \x01(\bR\aisStale\x12A\n" +
 	"\rarchive_proof\x18\xab\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12$\n" +
 	"\rrevoked_nodes\x18\xac\x01 \x03(\tR\frevokedNodesJ\x04\b\x04\x10\x05J\x04\b\n" +
-	"\x10\v\"\xa5\x01\n" +
+	"\x10\v\"\xc9\x01\n" +
 	"\fArchiveProof\x12\x1f\n" +
 	"\vepoch_start\x18\x01 \x01(\x04R\n" +
 	"epochStart\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
 	"\x12revocations_digest\x18\x03 \x01(\fR\x11revocationsDigest\x12\x10\n" +
 	"\x03mac\x18\x04 \x01(\fR\x03mac\x12\x17\n" +
-	"\x06number\x18\xa0\x01 \x01(\x04R\x06number\"b\n" +
+	"\x06number\x18\xa0\x01 \x01(\x04R\x06number\x12\"\n" +
+	"\floss_numbers\x18\xe2\x04 \x03(\x04R\vlossNumbers\"b\n" +
 	"\rSnapshotOffer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1d\n" +
@@ -5162,7 +5182,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rfooters_valid\x18\x16 \x01(\bR\ffootersValid\x12*\n" +
 	"\x11json_tables_valid\x18\x17 \x01(\bR\x0fjsonTablesValid\x12!\n" +
 	"\fsha256_valid\x18\x18 \x01(\bR\vsha256ValidJ\x04\b\n" +
-	"\x10\v\"\xcd\x06\n" +
+	"\x10\v\"\xeb\a\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -5175,13 +5195,17 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x18old_gateway_milliseconds\x18\xbe\x01 \x01(\x03R\x16oldGatewayMilliseconds\x125\n" +
 	"\x16silent_oldest_readable\x18\x88\x04 \x01(\x04R\x14silentOldestReadable\x129\n" +
 	"\x18silent_read_milliseconds\x18\x89\x04 \x01(\x03R\x16silentReadMilliseconds\x12(\n" +
-	"\x0foldest_readable\x18\x8a\x04 \x01(\x04R\x0eoldestReadable\x1aL\n" +
+	"\x0foldest_readable\x18\x8a\x04 \x01(\x04R\x0eoldestReadable\x12Y\n" +
+	"\x0frollback_claims\x18\xe2\x04 \x03(\v2/.chunksched.v1.LeaderTimers.RollbackClaimsEntryR\x0erollbackClaims\x1aL\n" +
 	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
 	"\x1fGatewaySilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
+	"\x13RollbackClaimsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xaf\x01\n" +
 	"\rWorkerPenalty\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x125\n" +
 	"\x16remaining_milliseconds\x18\x02 \x01(\x12R\x15remainingMilliseconds\x12%\n" +
@@ -5261,7 +5285,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -5321,33 +5345,34 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*InspectWorkerResponse)(nil),   // 55: chunksched.v1.InspectWorkerResponse
 	nil,                             // 56: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
 	nil,                             // 57: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	nil,                             // 58: chunksched.v1.CountRowsResponse.CountsEntry
-	(*Settings)(nil),                // 59: chunksched.v1.Settings
-	(*WorkerContact)(nil),           // 60: chunksched.v1.WorkerContact
-	(*RelayList)(nil),               // 61: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),            // 62: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 63: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 64: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 65: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 66: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 67: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 68: google.protobuf.Duration
-	(*Dataset)(nil),                 // 69: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 70: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 71: chunksched.v1.Liveness
-	(*Relay)(nil),                   // 72: chunksched.v1.Relay
-	(ObjectState)(0),                // 73: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 74: chunksched.v1.AcceptSchema
+	nil,                             // 58: chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	nil,                             // 59: chunksched.v1.CountRowsResponse.CountsEntry
+	(*Settings)(nil),                // 60: chunksched.v1.Settings
+	(*WorkerContact)(nil),           // 61: chunksched.v1.WorkerContact
+	(*RelayList)(nil),               // 62: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),            // 63: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 64: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 65: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 66: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 67: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 68: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 69: google.protobuf.Duration
+	(*Dataset)(nil),                 // 70: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 71: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 72: chunksched.v1.Liveness
+	(*Relay)(nil),                   // 73: chunksched.v1.Relay
+	(ObjectState)(0),                // 74: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 75: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	4,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
 	3,  // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	59, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	60, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	60, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	61, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
 	6,  // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
 	3,  // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
 	9,  // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	61, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	62, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
 	9,  // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,  // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	18, // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
@@ -5357,18 +5382,18 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	13, // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	7,  // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	15, // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	62, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	59, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	63, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	63, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	60, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	64, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	16, // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	64, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	65, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	65, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	66, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
 	39, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	24, // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	17, // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
 	39, // 26: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
 	3,  // 27: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	66, // 28: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	67, // 28: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	20, // 29: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	21, // 30: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	22, // 31: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
@@ -5376,7 +5401,7 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	10, // 33: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
 	0,  // 34: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 35: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	67, // 36: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	68, // 36: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
 	39, // 37: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	27, // 38: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	16, // 39: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
@@ -5393,63 +5418,64 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	31, // 50: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
 	33, // 51: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
 	36, // 52: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	68, // 53: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	69, // 53: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	19, // 54: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	19, // 55: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	19, // 56: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
 	19, // 57: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	59, // 58: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	69, // 59: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	60, // 58: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	70, // 59: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
 	39, // 60: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
 	40, // 61: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	38, // 62: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	70, // 63: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	71, // 64: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	72, // 65: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	70, // 66: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	71, // 63: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	72, // 64: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	73, // 65: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	71, // 66: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
 	45, // 67: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
 	18, // 68: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
 	35, // 69: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
 	42, // 70: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	73, // 71: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	70, // 72: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	74, // 73: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	74, // 71: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	71, // 72: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	75, // 73: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
 	56, // 74: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
 	57, // 75: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
 	44, // 76: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	64, // 77: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	64, // 78: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	64, // 79: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	58, // 80: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	64, // 81: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27, // 82: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	72, // 83: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	72, // 84: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11, // 85: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28, // 86: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23, // 87: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25, // 88: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	41, // 89: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	47, // 90: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	49, // 91: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	50, // 92: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	52, // 93: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	54, // 94: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12, // 95: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29, // 96: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24, // 97: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26, // 98: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	46, // 99: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	48, // 100: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	42, // 101: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	51, // 102: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	53, // 103: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	55, // 104: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	95, // [95:105] is the sub-list for method output_type
-	85, // [85:95] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	58, // 77: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	65, // 78: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	65, // 79: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	65, // 80: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	59, // 81: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	65, // 82: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27, // 83: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	73, // 84: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	73, // 85: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11, // 86: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28, // 87: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23, // 88: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25, // 89: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	41, // 90: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	47, // 91: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	49, // 92: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	50, // 93: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	52, // 94: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	54, // 95: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12, // 96: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29, // 97: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24, // 98: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26, // 99: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	46, // 100: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	48, // 101: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	42, // 102: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	51, // 103: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	53, // 104: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	55, // 105: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	96, // [96:106] is the sub-list for method output_type
+	86, // [86:96] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -5493,7 +5519,7 @@ func file_chunksched_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
