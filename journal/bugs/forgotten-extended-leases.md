@@ -15,4 +15,8 @@
 
 **What remains.** The schedulers are rewound to before the outage, publish without the absent majority, and are then set to a later snapshot of the abandoned branch, within `grace_window` and in another outage. The publishing leader sees what it would see if that majority had stopped without any outage. So only a wait of `grace_window` after every loss of half of the committee avoids it, which was [rejected](archive-outage-ends-leases.md).
 
+**Tried and failed.** The leader assumed that each silent member had a lease of `grace_window`. The test then passed, and seven others failed, among them `TestPublicationWaitsForTheCommitteeAtMostOneLease` and `TestPublicationWaitsForNoWorkerThatLeftBeforeTheOutage`. Every loss of most of the committee stopped corrections for ten minutes, which is the regression that the extended leases first had. It was undone.
+
+The other leader cannot refuse instead: it and the majority are in the same state as after a pause of the schedulers in that outage, which must end no lease. Nor can the outage leave a trace for the publishing leader, because the archive takes no write, and the workers that it hears have lost their proofs or never had them.
+
 **Tests.** `TestRecoveryWaitsForRevokedWorkersWithExtendedLeases`, `TestRecoveryWaitsForNoRevokedWorkerAfterTheExtendedLeases`, `TestExtendedLeasesProveNoLeaderFromBeforeTheirOutage`. `TestExtendedLeasesProveNoLeaderOfAnAbandonedBranch` shows what remains.

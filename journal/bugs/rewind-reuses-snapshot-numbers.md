@@ -12,6 +12,8 @@ While the archive lacks records, as in its outage, the periodic proof also has t
 
 **What no fix can do.** A rewind remains unnoticed if it loses less than one interval, and every gateway and most workers restart too. No surviving state then differs from a history without those commits. A reservation of numbers does not help, because the rewind restores it, and a clock does not either, because the rewind restores that too. Only a durable write outside the schedulers before each commit would, which puts every cycle behind the archive or a volunteer's disk, and stops repairs when those fail.
 
+A new epoch after every restart of most workers would not help either. The rewound leader commits, and so issues the numbers again, before it can see a restart, and the next recovery keeps those numbers as valid. It would also let one worker of a small cluster use up the epochs.
+
 **Cost.** Up to one write to the archive, and two of each worker's state file, in each heartbeat interval of a cluster whose placement changes. Checkpoints of the archive follow that rate.
 
 **Tests.** `TestNumbersWithoutARecordReachTheArchiveWithinAHeartbeat`, `TestRewindWithinAnOutageOfTheArchiveReusesNoNumber`. `TestRewindWithinAHeartbeatReusesNoNumber` is an expected failure.

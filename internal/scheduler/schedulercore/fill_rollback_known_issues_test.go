@@ -26,3 +26,20 @@ func TestRollbackToAFillIsRefusedAfterASecondFillOnAnEarlierClock(t *testing.T) 
 	h.restartWithProof(proof)
 	h.requireWaitForLongerArchive()
 }
+
+func TestWorkersWithoutProofsRevealARollbackToAFillAfterAFurtherLoss(t *testing.T) {
+	testenv.ExpectFailure(t, "the rolled-back archive is served")
+	h := newHarness(t, 3)
+	h.beginEpochAt(h.encodeBackup(), 65, 1e6, true)
+	archived := h.encodeBackup()
+	h.requireEndOfRecovery()
+	h.beginEpochAt(h.encodeBackup(), 130, 2e6, true)
+	h.requireEndOfRecovery()
+	sequence := h.workers[0].announcedSequence
+	// The harness would carry a pending batch of reports into the next epoch.
+	h.freezeWorkers(0)
+	h.runFor(2 * time.Second)
+	h.beginEpochAt(archived, 131, 3e6, false)
+	h.restartWithoutProof(3, 130, sequence)
+	h.requireWaitForLongerArchive()
+}
