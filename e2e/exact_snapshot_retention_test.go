@@ -20,11 +20,16 @@ func TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot(t *testing.T) {
 	w.runCommand("dataset create events --replicas 1")
 	// The answer exceeds the socket buffers, so a query runs until its deadline unless the client reads.
 	const keyCount = 1_200_000
-	snapshot := w.putRows(keyCount, 1)
-	paths, err := filepath.Glob(filepath.Join(dev.getNode("worker-1").DataDirectory, "chunks", "*"))
-	require.NoError(t, err)
-	require.Len(t, paths, 1)
-	w.putRows(keyCount, 2)
+	w.putRows(keyCount, 1)
+	// A worker keeps a copy that it is sending, so the replaced chunk follows the one in which the query blocks.
+	putLastChunk := func(revision int) uint64 {
+		w.writeFile("last.jsonl", buildRows(keyCount, keyCount+10, revision))
+		return runJSONCommand[struct{ Snapshot uint64 }](w, "chunk put events last.jsonl --range %d:%d --force --wait", keyCount, keyCount+10).Snapshot
+	}
+	snapshot := putLastChunk(1)
+	path := filepath.Join(dev.getNode("worker-1").DataDirectory, "chunks", w.listChunks()[1].SHA256)
+	require.FileExists(t, path)
+	putLastChunk(2)
 	url := fmt.Sprintf("%s/v1/datasets/events/rows?allow_stale=true&snapshot=%d", dev.getNode("gateway-1").URL, snapshot)
 	var lastAcceptedAt time.Time
 	var runningBody io.Closer = http.NoBody
@@ -38,7 +43,7 @@ func TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot(t *testing.T) {
 			}
 			endedBody.Close()
 		}
-		_, err := os.Stat(paths[0])
+		_, err := os.Stat(path)
 		return errors.Is(err, os.ErrNotExist)
 	})
 	require.False(t, lastAcceptedAt.IsZero(), "no query was accepted")
