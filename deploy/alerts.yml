@@ -193,7 +193,7 @@ groups:
 
       - alert: ChunkschedQueriesFailing
         expr: >-
-          sum by (job) (rate(chunksched_gateway_requests_total{code=~"chunk_unavailable|workers_overloaded|gateway_overloaded|too_many_queries|stale_snapshot|query_timeout|engine_failed|no_agreement|root_unknown|not_ready|internal"}[5m])
+          sum by (job) (rate(chunksched_gateway_requests_total{code=~"chunk_unavailable|workers_overloaded|gateway_overloaded|too_many_queries|stale_snapshot|query_timeout|engine_failed|no_agreement|no_engine|snapshot_behind|root_unknown|not_ready|internal"}[5m])
           or rate(chunksched_gateway_abandoned_requests_total[5m]))
           / sum by (job) (rate(chunksched_gateway_requests_total[5m])) > 0.001
         for: 5m

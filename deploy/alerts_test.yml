@@ -163,6 +163,18 @@ tests:
         eval_time: 26m
         exp_samples: []
 
+  - name: queries fail if no replica has an engine or the gateway is behind
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_gateway_requests_total{job="a",code="no_engine"}', values: 0+60x20}
+      - {series: 'chunksched_gateway_requests_total{job="b",code="snapshot_behind"}', values: 0+60x20}
+    promql_expr_test:
+      - expr: sum by (job) (ALERTS{alertname="ChunkschedQueriesFailing",alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{job="a"}', value: 1}
+          - {labels: '{job="b"}', value: 1}
+
   - name: queries fail if their clients give up, engines disagree or a root is unknown
     interval: 1m
     input_series:

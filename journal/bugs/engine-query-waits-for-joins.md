@@ -1,6 +1,6 @@
 # An engine query can fail while it waits for whole copies
 
-**Open.** It gives an explicit error, before the first byte.
+**[Fixed](engine-query-waits-for-join.md) in v0.5.0.** This note describes v0.4.0, where it gives an explicit error, before the first byte.
 
 At da0809d0, `TestHistoryOfPartsKeepsPromises/seed-1-1-s3` reported one failed engine query of 1,903. It ran from 34.8 to 64.8 s, and ended with `query_timeout` "while it waited for whole copies". Meanwhile the leader was killed, all schedulers were emptied, a worker was paused, corrupted and declared dead, and the leader was isolated. The same seed had passed on the same product code just before, as had 42 clusters with other seeds.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The record's origin checksum is the object's CRC continued over the stated SHA-256, which a publisher can compute for any SHA-256. `confirmDescribedObject` takes a match as proof of the SHA-256, and no holder of a part can check it.
 
-**Not fixed.** A CRC must not satisfy `NeedsSHA256`. A scheduler would then read each such object, as it does without an attestation.
+**Fix.** A CRC no longer satisfies `NeedsSHA256`. A scheduler reads each such object, as it does without an attestation.
 
-**Tests.** `TestForgedOriginChecksumPublishesNoPartsOfAnotherFile` is an expected failure.
+**Tests.** `TestForgedOriginChecksumPublishesNoPartsOfAnotherFile`.
