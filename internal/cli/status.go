@@ -85,7 +85,7 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	}
 	remark := ""
 	if status.CountingChunks {
-		remark = " so far; the new leader is still counting"
+		remark = " so far; the leader is still counting"
 	}
 	output.addField("chunks", "%d visible; %d below their floor, %d unavailable%s", status.VisibleChunks, status.ChunksBelowFloor, status.UnavailableChunks, remark)
 	if status.ChunksBelowFloor > 0 {

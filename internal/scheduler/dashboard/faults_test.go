@@ -50,7 +50,7 @@ func TestEveryPageNamesAFailingArchiveAndFullDisks(t *testing.T) {
 func TestOverviewShowsNoCountThatANewLeaderHasYetToComplete(t *testing.T) {
 	source := generateFleet(4)
 	source.status.ChunksBelowFloor, source.status.CountingChunks = 0, true
-	assert.Contains(t, fetchPage(t, startDashboard(t, source), http.StatusOK).GetText(), "Below floor … the new leader is counting")
+	assert.Contains(t, fetchPage(t, startDashboard(t, source), http.StatusOK).GetText(), "Below floor … the leader is counting")
 }
 
 func TestWorkersAreShownAsDrainedOrRevoked(t *testing.T) {

@@ -50,13 +50,13 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 	if err := catalog.ValidateRange(keys.GetStart(), keys.GetEnd()); err != nil {
 		return nil, err
 	}
-	response, isSilent := &pb.ListChunksResponse{Snapshot: c.state.Number()}, c.leader.findUncommittedSuspects(now)
+	response, observed := &pb.ListChunksResponse{Snapshot: c.state.Number()}, c.leader.observeWorkers(now)
 	for chunk := range dataset.IterateVisibleVersions(keys.GetStart(), keys.GetEnd()) {
 		if len(response.Chunks) == limit {
 			response.NextRange = &pb.KeyRange{Start: chunk.Start(), End: keys.GetEnd()}
 			break
 		}
-		response.Chunks = append(response.Chunks, c.summarizeVersion(c.state.Version(chunk.ID()), isSilent, now))
+		response.Chunks = append(response.Chunks, c.summarizeVersion(c.state.Version(chunk.ID()), observed, now))
 	}
 	return response, nil
 }
@@ -64,10 +64,10 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 // listChunksBelowFloor covers every dataset if dataset is zero.
 func (c *Core) listChunksBelowFloor(dataset placement.Dataset, limit int, now time.Duration) *pb.ListChunksResponse {
 	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
-	isListed, isSilent := map[placement.Version]bool{}, c.leader.findUncommittedSuspects(now)
-	for _, endangered := range c.leader.listEndangered(isSilent) {
+	isListed, observed := map[placement.Version]bool{}, c.leader.observeWorkers(now)
+	for _, endangered := range c.leader.listEndangered(observed) {
 		if version := endangered.GetWhole(); len(response.Chunks) < limit && !isListed[version] && (dataset.IsZero() || version.Dataset() == dataset) {
-			response.Chunks, isListed[version] = append(response.Chunks, c.summarizeVersion(version, isSilent, now)), true
+			response.Chunks, isListed[version] = append(response.Chunks, c.summarizeVersion(version, observed, now)), true
 		}
 	}
 	return response
@@ -84,10 +84,10 @@ func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) 
 		return nil, err
 	}
 	key, response := request.GetKey(), &pb.ExplainChunkResponse{Snapshot: c.state.Number()}
-	isSilent := c.leader.findUncommittedSuspects(now)
+	observed := c.leader.observeWorkers(now)
 	addIfContaining := func(version placement.Version) {
 		if version.Dataset() == dataset && !version.IsPart() && version.Start() <= key && key < version.End() {
-			response.Versions = append(response.Versions, c.describeVersion(version, isSilent, now))
+			response.Versions = append(response.Versions, c.describeVersion(version, observed, now))
 		}
 	}
 	if chunk := dataset.FindVisible(key); !chunk.IsZero() {
@@ -109,12 +109,12 @@ func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) 
 	return response, nil
 }
 
-func (c *Core) describeVersion(version placement.Version, isSilent map[placement.Worker]bool, now time.Duration) *pb.ChunkInfo {
+func (c *Core) describeVersion(version placement.Version, observed workerObservations, now time.Duration) *pb.ChunkInfo {
 	l := c.leader
 	info := &pb.ChunkInfo{
 		Version: version.ID(), Dataset: version.Dataset().Name(), Chunk: version.ToSpec(), Phase: version.Phase().String(),
 		WaitingReason:     joinReasons(l.planner.ExplainVersion(version), l.explainObject(version)),
-		AvailableReplicas: uint32(countAvailableReplicas(version, isSilent)), RemainingBytes: l.planner.GetRemainingBytes(version),
+		AvailableReplicas: uint32(countAvailableReplicas(version, observed)), RemainingBytes: l.planner.GetRemainingBytes(version),
 		RepairStartsInSeconds: l.getTimeUntilRepair(version, now).Seconds(),
 	}
 	if version.IsLive() {
@@ -127,7 +127,7 @@ func (c *Core) describeVersion(version placement.Version, isSilent map[placement
 	for replica := range version.Replicas() {
 		info.Replicas = append(info.Replicas, &pb.ReplicaInfo{
 			Worker: replica.Worker().Name(), Operator: replica.Worker().Operator(), Site: replica.Worker().Spec().GetSite(),
-			Liveness: getObservedLiveness(replica.Worker(), isSilent), State: replica.State(), Reason: replica.Reason(), Since: replica.Since(),
+			Liveness: getObservedLiveness(replica.Worker(), observed), State: replica.State(), Reason: replica.Reason(), Since: replica.Since(),
 			WaitingReason: c.explainReplica(version, replica, now),
 		})
 	}
@@ -135,7 +135,7 @@ func (c *Core) describeVersion(version placement.Version, isSilent map[placement
 	slices.SortStableFunc(info.Replicas, func(a, b *pb.ReplicaInfo) int {
 		return slices.Index(order, a.GetState()) - slices.Index(order, b.GetState())
 	})
-	c.addPartDescriptions(info, version, isSilent, now)
+	c.addPartDescriptions(info, version, observed, now)
 	return info
 }
 

@@ -68,6 +68,9 @@ type workerTracker struct {
 	reachability reachability
 	// reportedAt is the time of the last report, even if the worker was then unreachable.
 	reportedAt time.Duration
+	// unregisteredReportAt is the time of the last report of a session that awaits its registration, or zero
+	// if that report had a disk error. Only status queries use it.
+	unregisteredReportAt time.Duration
 	// hasWorkingDisk means that the last report of this term had no disk error.
 	hasWorkingDisk bool
 	// minEvidenceNumber is the commit of the worker's last return from the dead or from

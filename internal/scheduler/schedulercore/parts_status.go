@@ -41,9 +41,9 @@ func (l *leader) describeParts(now time.Duration) *pb.PartsStatus {
 }
 
 // addPartDescriptions completes the description of a version. One replica of it is one copy of each part.
-func (c *Core) addPartDescriptions(info *pb.ChunkInfo, version placement.Version, isSilent map[placement.Worker]bool, now time.Duration) {
+func (c *Core) addPartDescriptions(info *pb.ChunkInfo, version placement.Version, observed workerObservations, now time.Duration) {
 	for index, part := range version.Parts() {
-		described := c.describeVersion(part, isSilent, now)
+		described := c.describeVersion(part, observed, now)
 		if index == 0 || described.GetAvailableReplicas() < info.GetAvailableReplicas() {
 			info.AvailableReplicas, info.RepairStartsInSeconds = described.GetAvailableReplicas(), described.GetRepairStartsInSeconds()
 		}
@@ -53,8 +53,8 @@ func (c *Core) addPartDescriptions(info *pb.ChunkInfo, version placement.Version
 }
 
 // summarizeVersion omits the parts, so that a page of chunks stays within the message limit.
-func (c *Core) summarizeVersion(version placement.Version, isSilent map[placement.Worker]bool, now time.Duration) *pb.ChunkInfo {
-	info := c.describeVersion(version, isSilent, now)
+func (c *Core) summarizeVersion(version placement.Version, observed workerObservations, now time.Duration) *pb.ChunkInfo {
+	info := c.describeVersion(version, observed, now)
 	info.Parts = nil
 	return info
 }

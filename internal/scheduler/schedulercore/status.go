@@ -21,17 +21,17 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 	if l == nil {
 		return nil, ErrNotLeader
 	}
-	isSilent := l.findUncommittedSuspects(now)
+	observed := l.observeWorkers(now)
 	status := &pb.GetStatusResponse{
 		ClusterId: c.state.ClusterID(), Snapshot: c.state.Number(), Watermark: c.state.Watermark(),
 		PendingChanges: int64(c.state.PendingChangeCount()), MassFailure: l.isMassFailure(now), Restoring: c.state.IsRestoring(),
 		Downloads: c.state.Totals().Count[placement.Assigned], Gateways: uint32(l.gateways.byName.Len()),
 		CommandVersion: c.state.CommandVersion(), VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
-		SilentGateways: l.listSilentGateways(), Sites: l.listSites(isSilent), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
+		SilentGateways: l.listSilentGateways(), Sites: l.listSites(observed), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
-	l.countEndangered(status, isSilent, now)
+	l.countEndangered(status, observed, now)
 	status.Archive, status.Parts = l.describeArchive(now), l.describeParts(now)
-	l.countNodes(status, isSilent, now)
+	l.countNodes(status, observed, now)
 	status.OriginProblem = cmp.Or(l.planner.ExplainOrigin(), l.explainUnreadableObject())
 	if status.GetAliveWorkers()+status.GetSuspectWorkers() > 0 {
 		status.WatermarkAgeSeconds = c.commitTimes.GetAgeAbove(c.state.Watermark(), now).Seconds()

@@ -14,9 +14,9 @@ import (
 
 // This file describes the workers, the gateways and their sites.
 
-func (l *leader) countNodes(status *pb.GetStatusResponse, isSilent map[placement.Worker]bool, now time.Duration) {
+func (l *leader) countNodes(status *pb.GetStatusResponse, observed workerObservations, now time.Duration) {
 	for worker := range l.state.Workers() {
-		switch getObservedLiveness(worker, isSilent) {
+		switch getObservedLiveness(worker, observed) {
 		case placement.Dead:
 			status.DeadWorkers++
 			continue
@@ -70,7 +70,7 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 	if l == nil {
 		return nil, ErrNotLeader
 	}
-	nodes, isSilent := &pb.ListNodesResponse{}, l.findUncommittedSuspects(now)
+	nodes, observed := &pb.ListNodesResponse{}, l.observeWorkers(now)
 	for worker := range c.state.Workers() {
 		tracker, usage := l.workers.byName[worker.Name()], worker.Usage()
 		info := &pb.WorkerInfo{
@@ -79,7 +79,7 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: getRetiredBytes(usage),
 			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
 		}
-		info.Status.Liveness = getObservedLiveness(worker, isSilent)
+		info.Status.Liveness = getObservedLiveness(worker, observed)
 		if rate, isMeasured := l.planner.GetDownloadRate(worker); isMeasured {
 			info.DownloadRate = &rate
 		}
@@ -127,7 +127,7 @@ func (l *leader) listSilentGateways() []string {
 }
 
 // listSites lists the nodes without a label under an empty name, unless no node has a label.
-func (l *leader) listSites(isSilent map[placement.Worker]bool) []*pb.SiteInfo {
+func (l *leader) listSites(observed workerObservations) []*pb.SiteInfo {
 	var sites btree.Map[string, *pb.SiteInfo]
 	getSite := func(name string) *pb.SiteInfo {
 		site, found := sites.Get(name)
@@ -144,7 +144,7 @@ func (l *leader) listSites(isSilent map[placement.Worker]bool) []*pb.SiteInfo {
 			site.ListedBytes += worker.Usage().Bytes[placement.Listed]
 			site.CapacityBytes += getUsableCapacity(worker)
 		}
-		if getObservedLiveness(worker, isSilent) == placement.Alive {
+		if getObservedLiveness(worker, observed) == placement.Alive {
 			site.AliveWorkers++
 		}
 	}

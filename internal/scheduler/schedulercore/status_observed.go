@@ -16,12 +16,31 @@ import (
 // This file answers queries while the leader is fenced. No cycle then commits a worker's silence
 // or updates the planner's counts, so both follow from the reports. No decision uses them.
 
+// workerObservations has the workers whose reports contradict their committed status. Their copies do not count as available.
+type workerObservations map[placement.Worker]workerObservation
+
+type workerObservation int
+
+const (
+	// observedSilent means that a worker is committed as alive, and has exceeded the silence timeout.
+	observedSilent workerObservation = iota + 1
+	// observedUnregistered means that only a new session reports. It sends no inventory before a cycle has registered it.
+	observedUnregistered
+)
+
 // observedAvailability caches one pass over all versions.
 type observedAvailability struct {
-	// isSilent has the workers that are committed as alive, and have exceeded the silence timeout.
-	isSilent                          map[placement.Worker]bool
+	observed                          workerObservations
 	number, sequence                  uint64
 	belowFloorCount, unavailableCount int64
+	// isIncomplete means that the counts would be higher if the unregistered workers had lost their copies.
+	isIncomplete bool
+}
+
+func (t *workerTracker) recordUnregisteredReport(report *pb.WorkerReport, now time.Duration) {
+	if t.unregisteredReportAt = now; report.GetDiskError() != "" {
+		t.unregisteredReportAt = 0
+	}
 }
 
 // areCyclesStopped excludes the short fence at the start of each term.
@@ -29,76 +48,107 @@ func (l *leader) areCyclesStopped(now time.Duration) bool {
 	return now-l.startedAt > l.getFenceTimeout() && l.isFenced(now)
 }
 
-// findUncommittedSuspects returns nil while cycles run.
-func (l *leader) findUncommittedSuspects(now time.Duration) map[placement.Worker]bool {
+// observeWorkers returns nil while cycles run.
+func (l *leader) observeWorkers(now time.Duration) workerObservations {
 	if !l.areCyclesStopped(now) {
 		return nil
 	}
-	isSilent, limit := map[placement.Worker]bool{}, l.getSilenceLimit(l.settings.SilenceTimeout(), now)
+	observed, limit := workerObservations{}, l.getSilenceLimit(l.settings.SilenceTimeout(), now)
 	for worker := range l.state.Workers() {
-		if worker.Liveness() == placement.Alive && l.workers.byName[worker.Name()].heardAt <= limit {
-			isSilent[worker] = true
+		tracker := l.workers.byName[worker.Name()]
+		hasNewSession := tracker.unregisteredReportAt > max(limit, tracker.heardAt, 0)
+		switch {
+		case worker.Liveness() == placement.Dead || worker.Liveness() == placement.Alive && tracker.heardAt > limit:
+		case hasNewSession && worker.ProbeError() == "" && l.explainTestFailures(worker, now) == "":
+			observed[worker] = observedUnregistered
+		case worker.Liveness() == placement.Alive:
+			observed[worker] = observedSilent
 		}
 	}
-	return isSilent
+	return observed
 }
 
-func getObservedLiveness(worker placement.Worker, isSilent map[placement.Worker]bool) pb.Liveness {
-	if isSilent[worker] {
+func getObservedLiveness(worker placement.Worker, observed workerObservations) pb.Liveness {
+	switch observed[worker] {
+	case observedSilent:
 		return placement.Suspect
+	case observedUnregistered:
+		return placement.Alive
 	}
 	return worker.Liveness()
 }
 
-// countAvailableReplicas counts the listed replicas of version on eligible workers that are not in isSilent.
-func countAvailableReplicas(version placement.Version, isSilent map[placement.Worker]bool) (count int) {
+// countAvailableReplicas counts the listed replicas of version on eligible workers that are not in observed.
+func countAvailableReplicas(version placement.Version, observed workerObservations) (count int) {
 	for replica := range version.Replicas() {
-		if replica.State() == placement.Listed && replica.Worker().IsEligible() && !isSilent[replica.Worker()] {
+		if replica.State() == placement.Listed && replica.Worker().IsEligible() && observed[replica.Worker()] == 0 {
 			count++
 		}
 	}
 	return count
 }
 
-// findObservedBelowFloor maps each visible chunk that is below its floor without the workers of isSilent to its replica count.
-func (l *leader) findObservedBelowFloor(isSilent map[placement.Worker]bool) map[placement.Version]int {
-	counts := map[placement.Version]int{}
-	countReplicas := func(version placement.Version) int { return countAvailableReplicas(version, isSilent) }
-	for version := range l.state.Versions() {
-		if version.Phase() == catalog.Visible && !version.IsPart() {
-			if count := planner.CountServingReplicasFunc(version, countReplicas); count < version.Floor() {
-				counts[version] = count
-			}
+// countPossibleReplicas also counts the listed replicas that unregistered workers may have kept.
+func countPossibleReplicas(version placement.Version, observed workerObservations) int {
+	count := countAvailableReplicas(version, observed)
+	for replica := range version.Replicas() {
+		if worker := replica.Worker(); replica.State() == placement.Listed && observed[worker] == observedUnregistered && !worker.IsQuarantined() {
+			count++
 		}
 	}
-	return counts
+	return count
 }
 
-// countEndangered takes the result of findUncommittedSuspects as isSilent.
-func (l *leader) countEndangered(status *pb.GetStatusResponse, isSilent map[placement.Worker]bool, now time.Duration) {
-	if isSilent == nil {
+// findObservedBelowFloor maps each visible chunk that is certainly below its floor to its highest possible
+// replica count. isIncomplete means that unregistered workers decide whether a chunk is below its floor or unavailable.
+func (l *leader) findObservedBelowFloor(observed workerObservations) (counts map[placement.Version]int, isIncomplete bool) {
+	counts = map[placement.Version]int{}
+	countAvailable := func(version placement.Version) int { return countAvailableReplicas(version, observed) }
+	countPossible := func(version placement.Version) int { return countPossibleReplicas(version, observed) }
+	for version := range l.state.Versions() {
+		if version.Phase() != catalog.Visible || version.IsPart() {
+			continue
+		}
+		availableCount := planner.CountServingReplicasFunc(version, countAvailable)
+		if availableCount >= version.Floor() {
+			continue
+		}
+		possibleCount := planner.CountServingReplicasFunc(version, countPossible)
+		if possibleCount < version.Floor() {
+			counts[version] = possibleCount
+		}
+		isIncomplete = isIncomplete || possibleCount >= version.Floor() || availableCount == 0 && possibleCount > 0
+	}
+	return counts, isIncomplete
+}
+
+// countEndangered takes the result of observeWorkers as observed.
+func (l *leader) countEndangered(status *pb.GetStatusResponse, observed workerObservations, now time.Duration) {
+	if observed == nil {
 		status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
 		status.CountingChunks = !l.hasReviewedAllChunks && now-l.startedAt < l.settings.RepairDelay && (!l.planner.IsIdle() || l.isFenced(now))
 		return
 	}
 	cached, number, sequence := &l.availability, l.state.Number(), l.state.Catalog().Sequence()
-	if cached.isSilent == nil || cached.number != number || cached.sequence != sequence || !maps.Equal(cached.isSilent, isSilent) {
-		*cached = observedAvailability{isSilent: isSilent, number: number, sequence: sequence}
-		for _, count := range l.findObservedBelowFloor(isSilent) {
+	if cached.observed == nil || cached.number != number || cached.sequence != sequence || !maps.Equal(cached.observed, observed) {
+		*cached = observedAvailability{observed: observed, number: number, sequence: sequence}
+		var counts map[placement.Version]int
+		counts, cached.isIncomplete = l.findObservedBelowFloor(observed)
+		for _, count := range counts {
 			if cached.belowFloorCount++; count == 0 {
 				cached.unavailableCount++
 			}
 		}
 	}
-	status.ChunksBelowFloor, status.UnavailableChunks = cached.belowFloorCount, cached.unavailableCount
+	status.ChunksBelowFloor, status.UnavailableChunks, status.CountingChunks = cached.belowFloorCount, cached.unavailableCount, cached.isIncomplete
 }
 
 // listEndangered returns the chunks that countEndangered counts, those with the fewest replicas first.
-func (l *leader) listEndangered(isSilent map[placement.Worker]bool) []placement.Version {
-	if isSilent == nil {
+func (l *leader) listEndangered(observed workerObservations) []placement.Version {
+	if observed == nil {
 		return l.planner.ListEndangered(math.MaxInt)
 	}
-	counts := l.findObservedBelowFloor(isSilent)
+	counts, _ := l.findObservedBelowFloor(observed)
 	return slices.SortedFunc(maps.Keys(counts), func(a, b placement.Version) int {
 		return cmp.Or(cmp.Compare(counts[a], counts[b]), cmp.Compare(a.ID(), b.ID()))
 	})

@@ -8,11 +8,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestFencedLeaderCountsTheCopiesOfRebootedWorkers(t *testing.T) {
-	testenv.ExpectFailure(t, "a served chunk counts as unavailable")
 	h := newServingHarness(t)
 	h.archiveErr = errors.New("timeout")
 	h.setWorkersSilent(true)
@@ -22,6 +21,48 @@ func TestFencedLeaderCountsTheCopiesOfRebootedWorkers(t *testing.T) {
 	status := h.getStatus()
 	assert.EqualValues(t, 3, status.GetAliveWorkers())
 	assert.Zero(t, status.GetUnavailableChunks(), "a served chunk counts as unavailable")
+	assert.Zero(t, status.GetChunksBelowFloor())
+	assert.True(t, status.GetCountingChunks(), "no report shows that the workers have kept their copies")
+}
+
+func TestFencedLeaderReportsAnOutageOfRebootedWorkers(t *testing.T) {
+	type counts struct {
+		alive, belowFloor, unavailable int64
+		isCounting                     bool
+	}
+	for name, test := range map[string]struct {
+		// injectFault is called once a second.
+		injectFault func(h *harness)
+		expected    counts
+	}{
+		"two stop again": {func(h *harness) { h.workers[0].isSilent, h.workers[1].isSilent = true, true }, counts{1, 1, 0, true}},
+		"all stop again": {func(h *harness) { h.setWorkersSilent(true) }, counts{0, 1, 1, false}},
+		"disk errors": {func(h *harness) {
+			for _, worker := range h.workers {
+				worker.findings.DiskError = "input/output error"
+			}
+		}, counts{0, 1, 1, false}},
+		"failed test reads": {func(h *harness) {
+			report := &pb.GatewayReport{Name: "gateway", Applied: h.machine.State().Number(), FailedTestReads: h.buildFaults(0, 1, 2)}
+			h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
+		}, counts{0, 1, 1, false}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newServingHarness(t)
+			h.archiveErr = errors.New("timeout")
+			h.setWorkersSilent(true)
+			h.runFor(15 * time.Second)
+			h.restartWithCopies(0, 3)
+			h.runFor(20 * time.Second)
+			require.EqualValues(t, 3, h.getStatus().GetAliveWorkers())
+			for range 20 {
+				test.injectFault(h)
+				h.runFor(time.Second)
+			}
+			status := h.getStatus()
+			assert.Equal(t, test.expected, counts{int64(status.GetAliveWorkers()), status.GetChunksBelowFloor(), status.GetUnavailableChunks(), status.GetCountingChunks()})
+		})
+	}
 }
 
 func TestNewFencedLeaderKeepsReportingUnavailableChunks(t *testing.T) {

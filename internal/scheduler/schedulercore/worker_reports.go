@@ -21,6 +21,9 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 			if !l.awaitsRevocations(now) {
 				t.registrations = append(t.registrations, report)
 			}
+			if tracker != nil {
+				tracker.recordUnregisteredReport(report, now)
+			}
 			if tracker == nil || tracker.session == 0 {
 				l.observeLostNumber(report.GetName(), report.GetApplied(), now)
 			}

@@ -2957,7 +2957,8 @@ type GetStatusResponse struct {
 	ServesLostHistory bool `protobuf:"varint,220,opt,name=serves_lost_history,json=servesLostHistory,proto3" json:"serves_lost_history,omitempty"`
 	// A cluster with the same CA, of which a worker has recently been refused. It has proven that the cluster existed.
 	RefusedClusterId string `protobuf:"bytes,221,opt,name=refused_cluster_id,json=refusedClusterId,proto3" json:"refused_cluster_id,omitempty"`
-	// A new leader has yet to review every chunk, so chunks_below_floor and unavailable_chunks may be too low.
+	// A new leader has yet to review every chunk, or a fenced one lacks the inventories of restarted workers,
+	// so chunks_below_floor and unavailable_chunks may be too low.
 	CountingChunks bool `protobuf:"varint,230,opt,name=counting_chunks,json=countingChunks,proto3" json:"counting_chunks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
