@@ -15,6 +15,17 @@ groups:
           summary: "{{ $value }} chunks have no replica on a connected worker"
           runbook: docs/operations.md#chunkschedchunksunavailable
 
+      # The leader omits the count while it depends on workers that have restarted in an outage of the archive.
+      - alert: ChunkschedChunkAvailabilityUnknown
+        expr: >-
+          max by (job) (chunksched_archive_lag_seconds) > 10
+          unless max by (job) (chunksched_unavailable_chunks)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Chunks may be unavailable: the leader cannot count their replicas until the archive answers"
+          runbook: docs/operations.md#chunkschedchunkavailabilityunknown
+
       # Under churn some chunks are always below their floor, so this rule takes a share.
       - alert: ChunkschedChunksBelowFloor
         expr: >-

@@ -191,3 +191,17 @@ tests:
           - {labels: '{job="a"}', value: 1}
           - {labels: '{job="b"}', value: 1}
           - {labels: '{job="c"}', value: 1}
+
+  - name: the count of unavailable chunks is omitted
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_archive_lag_seconds{job="restarted"}', values: 30+60x30}
+      - {series: 'chunksched_unavailable_chunks{job="restarted"}', values: 0x2 stale}
+      - {series: 'chunksched_archive_lag_seconds{job="counted"}', values: 30+60x30}
+      - {series: 'chunksched_unavailable_chunks{job="counted"}', values: 0x30}
+      - {series: 'chunksched_archive_lag_seconds{job="new-leader"}', values: 0x30}
+    promql_expr_test:
+      - expr: sum by (job) (ALERTS{alertname="ChunkschedChunkAvailabilityUnknown",alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{job="restarted"}', value: 1}

@@ -52,7 +52,7 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 
 - `waitForEpoch` takes a status without a leader for "not yet", with the same condition and timeout. It had failed at a load average of 370.
 - `TestTokensAreCreatedOffline` and `TestTokenExpires` name listeners of their own, because `--ttl` now dials.
-- `TestIncompletePartsAreDeletedOnFullDisks`, an expected failure, changed its seeds when fewer archive writes gave the former two another course.
+- `TestIncompletePartsAreDeletedOnFullDisks`, an expected failure, changed its seeds when fewer archive writes gave the former two another course. It then moved to the planner's harness, where it needs no seed.
 - Tests that were added with a fix of this release, and followed its undoing: three tests of `snapshot=N` across a recovery are deleted, and `TestRecoveryRevivesNoExpiredSnapshot` and `TestSnapshotsOfEarlierEpochsAreExactOrRefused` no longer require a readable earlier epoch. Two tests of renewals in a fill are deleted, and `TestFillRenewsNoLeaseOfAnOutdatedGateway` and `TestRebootRenewsNoLeaseOnceAFillMayHavePublished` keep only their refusals. Expected failures show both bugs.
 - `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot` and `TestQueryOfAVersionOutsideTheHistoryIsReported` keep their queries running, because an ended one now releases its copies.
 - The restored cases of `TestDownloadFromAPeerKeepsBothBudgets`, `TestEngineAnswers`, `TestThirdEngineAnswersAfterTwoStallOrBreak`, `TestRefusedReadFailsAnAudit` and `TestScanWithoutKeepAliveMarkersOutlastsTheStallTimeoutOfACopy`; `checkJoins` and `mayHaveLostLease` of `e2e/history`.

@@ -8,6 +8,10 @@
 
 **Fix.** A new leader that is fenced reports that it is still counting, so the gauge is omitted.
 
-**Not fixed.** The rebooted workers. A report of a new session does not show that the worker still has its copies.
+A restarted worker sends no inventory before its registration, so the leader cannot know its copies. It now shows that worker as alive while its new session reports without a disk error. A chunk counts as below its floor, or as unavailable, only if it is so with those copies too. If they decide either count, `status` says "still counting", and a count of 0 is not exported. No decision uses any of this.
 
-**Tests.** `TestNewFencedLeaderKeepsReportingUnavailableChunks`; `TestFencedLeaderCountsTheCopiesOfRebootedWorkers`, an expected failure.
+**Cost.** If the restarted workers have really lost their copies, `ChunkschedChunksUnavailable` no longer fires. `ChunkschedChunkAvailabilityUnknown` fires in both cases, as the former did. The replica counts of `chunk list` and `chunk explain` still omit the unknown copies.
+
+**Failed attempts.** Gateways' failed test reads were to show lost copies. That passed on the core's harness, but on real processes no verdict came: a gateway tests only after a heartbeat, and a fenced leader sends none. Their unserved versions include only replaced ones.
+
+**Tests.** `TestNewFencedLeaderKeepsReportingUnavailableChunks`, `TestFencedLeaderCountsTheCopiesOfRebootedWorkers`, `TestFencedLeaderReportsAnOutageOfRebootedWorkers`, and `deploy/alerts_test.yml`.

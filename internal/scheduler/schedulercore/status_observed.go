@@ -59,7 +59,7 @@ func (l *leader) observeWorkers(now time.Duration) workerObservations {
 		hasNewSession := tracker.unregisteredReportAt > max(limit, tracker.heardAt, 0)
 		switch {
 		case worker.Liveness() == placement.Dead || worker.Liveness() == placement.Alive && tracker.heardAt > limit:
-		case hasNewSession && worker.ProbeError() == "" && l.explainTestFailures(worker, now) == "":
+		case hasNewSession && worker.ProbeError() == "":
 			observed[worker] = observedUnregistered
 		case worker.Liveness() == placement.Alive:
 			observed[worker] = observedSilent

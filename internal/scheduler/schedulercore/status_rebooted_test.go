@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestFencedLeaderCountsTheCopiesOfRebootedWorkers(t *testing.T) {
@@ -41,10 +39,6 @@ func TestFencedLeaderReportsAnOutageOfRebootedWorkers(t *testing.T) {
 			for _, worker := range h.workers {
 				worker.findings.DiskError = "input/output error"
 			}
-		}, counts{0, 1, 1, false}},
-		"failed test reads": {func(h *harness) {
-			report := &pb.GatewayReport{Name: "gateway", Applied: h.machine.State().Number(), FailedTestReads: h.buildFaults(0, 1, 2)}
-			h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
 		}, counts{0, 1, 1, false}},
 	} {
 		t.Run(name, func(t *testing.T) {
