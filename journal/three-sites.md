@@ -156,6 +156,24 @@ Figures of 74ac32b that left the manual: an edit took 2.3 s (worst 3.4 s), and 4
 
 At the end of the second run, `status` still called one worker faulty for a download that had completed nothing for 7 s. I did not examine that. Another run with mirrors ended between these two, but its machines were reclaimed before I had fetched the results.
 
+### With and without a mirror, on one build
+
+The two runs above differ in build and machines, so a smaller one was repeated at 66dd3685, on four cores of one machine whose load average was 70 to 175 on 32 cores. The benchmark, with its origin and its clients, had one network namespace. All nodes and `originmirror` had another, behind a veth pair. `scenarios/sites/cluster` started 30 workers of 15 operators, three gateways and three schedulers, with the default settings.
+
+The scenario was `power-loss.yaml` without sites: 10 chunks of 16 MB and 200 of 250 kB, the same rates of corrections, and 150 queries/s for 125 s, with 30 s to settle. After 15 s the archive and the schedulers lost power: their ext4 image was shut down without a flush of its journal, and their marks were removed. Empty schedulers started 50 s later. A limited link had `tbf rate 200mbit burst 256k latency 400ms` on the benchmark's side.
+
+| | no mirror | no mirror, 25 MB/s | mirror, 25 MB/s |
+| --- | --- | --- | --- |
+| the benchmark's link after the recovery | 100 MB/s for 10 s | saturated for 80 s; 1.3% of all packets dropped | under 1 MB/s |
+| queries; wrong; failed | 23,291; 0; 0 | 23,291; 0; 0 | 23,291; 0; 0 |
+| query p50; p99; slowest, ms | 1.7; 136; 621 | 37; 1,859; 3,067 | 1.9; 87; 311 |
+| corrections served, of 531 | 531 | 510 | 531 |
+| bytes from the origin | 1.86 GB | 2.51 GB | 1.86 GB |
+
+No run violated P2 to P6, P8 or P13.
+
+**No avoidable timeout appeared without a mirror.** The first run's slow queries did, but only on the saturated link, and the mirror removed them. That supports the link as the cause. It does not prove it: each column is one run, with a twelfth of the queries, a fifth of the workers, no parts, no distance and no power loss of workers, and the twelve timeouts were not reproduced. On the saturated link the origin also sent at least 35% more bytes than the changes needed; I did not examine why.
+
 ## 125,000 queries a second
 
 A worker machine ran 50 workers as one operator, and a gateway machine one gateway and its share of the load. Both had four cores; the MTU was 60,000, and the build 6b849aa0. Each step lasted 15 s. A cell has the p50 and the p99 in ms, and the total rate.
