@@ -3,7 +3,6 @@ package router_test
 import (
 	"bytes"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -99,34 +98,41 @@ func TestAnswerOfTheOnlyReplicaContinuesByADetour(t *testing.T) {
 	require.NoError(t, r.checkEngine(false))
 }
 
-func TestShorterAnswerOfADetourDoesNotEndAnEngineAnswer(t *testing.T) {
-	t.Parallel()
-	r := startRouterWithReplicas(t, map[string]string{"heartbeat_interval": "200ms"}, 1)
-	// A locked linkMutex delays the worker's bytes.
-	var linkMutex sync.RWMutex
-	r.startLinks(func(gateway net.Conn, data []byte) bool {
-		linkMutex.RLock()
-		defer linkMutex.RUnlock()
-		return writeData(gateway, data)
-	})
+// readAcrossAFailedLink runs a query whose engines send "a" and then compute. The links to their workers fail for good
+// at that time, and each later run answers "a" at once. It returns the number of runs too.
+func readAcrossAFailedLink(t *testing.T, skipsAgreement bool, workerIDs ...uint32) (answer []byte, runCount int64, _ error) {
+	r := startRouterWithReplicas(t, map[string]string{"heartbeat_interval": "200ms", "max_query_duration": "20s"}, workerIDs...)
+	var hasFailed atomic.Bool
+	r.startLinks(func(gateway net.Conn, data []byte) bool { return hasFailed.Load() || writeData(gateway, data) })
 	query, chunk := r.pinNewest()
 	r.cluster.StartForwarder()
+	var requestCount atomic.Int64
 	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
-		return fakecluster.Fault{TrickleInterval: time.Second, Alter: func([]byte) []byte { return []byte("ab") }}
+		if requestCount.Add(1); hasFailed.Load() {
+			return fakecluster.Fault{Alter: func([]byte) []byte { return []byte("a") }}
+		}
+		if !skipsAgreement {
+			// OpenEngine returns only after the agreement.
+			time.AfterFunc(time.Second, func() { hasFailed.Store(true) })
+		}
+		return fakecluster.Fault{BreakAfter: 1, Stall: true, Alter: func([]byte) []byte { return []byte("ab") }}
 	})
-	reader, err := query.OpenEngine(t.Context(), chunk, 0, 10, router.EngineRequest{SkipAgreement: true})
+	reader, err := query.OpenEngine(t.Context(), chunk, 0, 10, router.EngineRequest{SkipAgreement: skipsAgreement})
+	hasFailed.Store(true)
+	answer, err = readAll(reader, err)
+	return answer, requestCount.Load(), err
+}
+
+func TestShorterAnswerOfADetourDoesNotEndAnEngineAnswer(t *testing.T) {
+	t.Parallel()
+	_, runCount, err := readAcrossAFailedLink(t, true, 1)
+	require.ErrorIs(t, err, router.ErrEngineFailed)
+	assert.EqualValues(t, 2, runCount)
+}
+
+func TestAgreementConfirmsTheEndOfADetoursAnswer(t *testing.T) {
+	t.Parallel()
+	answer, _, err := readAcrossAFailedLink(t, false, 1, 2)
 	require.NoError(t, err)
-	linkMutex.Lock()
-	restoreLink := sync.OnceFunc(linkMutex.Unlock)
-	defer restoreLink()
-	var hasDetour atomic.Bool
-	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
-		hasDetour.Store(true)
-		time.AfterFunc(time.Second, restoreLink)
-		return fakecluster.Fault{Alter: func([]byte) []byte { return []byte("a") }}
-	})
-	answer, err := readAll(reader, nil)
-	require.NoError(t, err)
-	assert.Equal(t, "ab", string(answer))
-	assert.True(t, hasDetour.Load(), "the failed link caused no detour")
+	assert.Equal(t, "a", string(answer))
 }

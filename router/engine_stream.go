@@ -160,8 +160,12 @@ func (s *engineStream) consumeBlock(block *engineBlock) (isAccepted bool) {
 		s.isIrreproducible, source.hasAddedBytes = true, false
 		block.err = fmt.Errorf("worker %s: its answer does not repeat the first %d bytes", block.worker.Name, leader.offset)
 		return false
-	case len(block.data) == 0 && !source.hasAddedBytes:
-		// An engine that fails can end its answer after a header that all have in common.
+	case len(block.data) == 0 && !source.hasAddedBytes && s.target.operator == "":
+		// An engine that fails can end its answer after a header that all have in common. Only an agreement can confirm that end.
+		if source.kind == detourSource {
+			// Further detours would end alike, so the stalled request counts as broken.
+			s.removeSource(source.origin.source)
+		}
 		block.err = fmt.Errorf("worker %s: its answer ends at offset %d", block.worker.Name, leader.offset)
 		return false
 	}

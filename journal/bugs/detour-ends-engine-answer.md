@@ -6,8 +6,10 @@
 
 **Cause.** A further request may end an answer only after it has added bytes. [Detours](engine-answer-has-one-request.md) were exempt, as if two runs on one worker were one run.
 
-**Fix.** The exemption is removed. The first request keeps running, and delivers the end if its link returns.
+**Fix.** Only an answer that an agreement will check keeps the exemption. Otherwise, a detour that adds no byte makes the stalled request count as broken, so another replica continues the answer, or the query is aborted.
 
-**Cost.** If the link fails for good between an answer's last byte and its end, that answer ends in an error, [as after a break](stalled-engine-holds-its-answer.md).
+**Failed attempt.** Only removing the exemption, and waiting for the first request, hung every such query, also with agreement, and ran the engine again every 7 s. Another tester (a model) found that.
 
-**Test.** `TestShorterAnswerOfADetourDoesNotEndAnEngineAnswer`.
+**Cost.** Without agreement, a link that fails between an answer's last byte and its end aborts the query, [as a break does](stalled-engine-holds-its-answer.md). Before the first byte, any run may give the whole answer, also an empty one.
+
+**Tests.** `TestShorterAnswerOfADetourDoesNotEndAnEngineAnswer`, `TestAgreementConfirmsTheEndOfADetoursAnswer`.
