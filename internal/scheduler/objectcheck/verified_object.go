@@ -31,7 +31,9 @@ func readVerifiedObject[Result any](c *Checker, object origin.ObjectReader, spec
 	}
 	defer c.objectVerifications.Release(1)
 	var cancel context.CancelFunc
-	object.Context, cancel = context.WithTimeout(object.Context, minCheckHedgeDelay+time.Duration(object.Size/minCheckBytesPerSecond)*time.Second)
+	// The concurrent verifications may share one origin's bandwidth.
+	readTime := time.Duration(maxObjectVerifications*object.Size/minCheckBytesPerSecond) * time.Second
+	object.Context, cancel = context.WithTimeout(object.Context, minCheckHedgeDelay+readTime)
 	defer cancel()
 	objectHash := sha256.New()
 	if err := c.copyWithRetries(object, io.MultiWriter(objectHash, recorder), object.Size, probeRetryTimeout); err != nil {

@@ -76,3 +76,13 @@ func TestVerificationOfATricklingObjectTimesOut(t *testing.T) {
 		assert.False(t, isContentsError(err))
 	})
 }
+
+func TestVerificationOutlastsItsShareOfASlowOrigin(t *testing.T) {
+	const paddingSize, bytesPerSecond = 4 << 20, 3 * minCheckBytesPerSecond / 2 / maxObjectVerifications
+	published := formattest.EncodeParquet(t, []struct{ Key int64 }{{1}}, parquet.KeyValueMetadata("padding", strings.Repeat("x", paddingSize)))
+	synctest.Test(t, func(t *testing.T) {
+		counts, err := readServedRowCounts(t, published, published, published, 10_000*time.Second/bytesPerSecond)
+		require.NoError(t, err)
+		assert.Equal(t, map[string]int64{".parquet": 1}, counts)
+	})
+}
