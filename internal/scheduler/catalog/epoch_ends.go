@@ -67,8 +67,9 @@ func ListLostNumbers(losses []*pb.LostHistory, ends []*pb.EpochEnd) (ranges []*p
 		ranges = append(ranges, &pb.NumberRange{First: lost.GetLastKnownNumber() + 1, Last: lost.GetNextNumber() - 1})
 	}
 	for _, end := range ends {
-		if first := (nodeprotocol.GetEpoch(end.GetEpochStart()) + 1) << nodeprotocol.EpochShift; first < end.GetNextStart() {
-			ranges = append(ranges, &pb.NumberRange{First: first, Last: end.GetNextStart() - 1})
+		// The number before an epoch's first is valid: gateways give it for a version that the recovery has replaced.
+		if first := (nodeprotocol.GetEpoch(end.GetEpochStart()) + 1) << nodeprotocol.EpochShift; first+1 < end.GetNextStart() {
+			ranges = append(ranges, &pb.NumberRange{First: first, Last: end.GetNextStart() - 2})
 		}
 	}
 	return ranges

@@ -7,8 +7,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
-// This file chooses the first number of an epoch. After a loss, nothing records the numbers that were
-// issued, and two losses can start from one backup. Only the wall clock orders those histories.
+// This file chooses the first number of an epoch. After a loss, noticed or not, nothing records the numbers that were
+// issued, and two histories can start from one backup or archive. Only the wall clock orders those histories.
 
 const (
 	// lostEpochCount is the number of recoveries that a lost history is assumed to have had, unless a node shows more.
@@ -35,12 +35,14 @@ func (m *Manager) beginEpochAfterLoss(state *placement.State, knownEpoch, lastKn
 // beginNextEpoch is for a recovery that accepts no loss. lostEpoch is that of a node, or zero.
 func (m *Manager) beginNextEpoch(state *placement.State, archivedEpoch, lostEpoch uint64) error {
 	epoch, current := max(archivedEpoch, lostEpoch, m.readLastEpoch(state.ClusterID()))+1, state.Catalog()
-	losses := current.LostHistories()
-	if len(losses) == 0 {
+	var minOffset uint64
+	if losses := current.LostHistories(); len(losses) > 0 {
+		// Catalog.IsLossAcceptedFor attributes an offset below that of the last loss to the lost history, and the clock can be set back.
+		minOffset = min((losses[len(losses)-1].GetNextNumber()+1)%(1<<nodeprotocol.EpochShift), maxNumberOffset)
+	} else if state.CommandVersion() < 5 {
+		// No epoch end would record the skipped numbers, and a scheduler of v0.4.0 needs more memory at an offset.
 		return state.BeginRecovery(epoch, 0)
 	}
-	// Catalog.IsLossAcceptedFor attributes an offset below that of the last loss to the lost history, and the clock can be set back.
-	minOffset := min((losses[len(losses)-1].GetNextNumber()+1)%(1<<nodeprotocol.EpochShift), maxNumberOffset)
 	extendsLoss := lostEpoch != 0 && current.IsRecoveringFromLoss()
 	err := state.BeginRecoveryAt(max(computeFirstNumber(epoch, m.process.ReadMedianClock()), epoch<<nodeprotocol.EpochShift+minOffset), 0)
 	if err == nil && extendsLoss {

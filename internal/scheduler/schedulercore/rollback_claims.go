@@ -33,11 +33,23 @@ func (l *leader) observeWorkerSequence(report *pb.WorkerReport) {
 			number = l.core.getLastLossNumber()
 		}
 	case !l.core.precedesAcceptedLoss(report.GetApplied()):
-		number = current.FindSequenceRollback(nodeprotocol.GetEpoch(report.GetApplied()), sequence)
+		number = current.FindSequenceRollback(l.getReportedEpoch(report), sequence)
 	}
 	if number != 0 {
 		l.witnesses.rollbackClaims[report.GetName()] = number
 	}
+}
+
+// getReportedEpoch returns the previous epoch for a number of another recovery that has begun the current one.
+// A worker keeps that number on its disk for the whole epoch, so it counts only before the worker has registered.
+func (l *leader) getReportedEpoch(report *pb.WorkerReport) uint64 {
+	epoch, tracker := nodeprotocol.GetEpoch(report.GetApplied()), l.workers.byName[report.GetName()]
+	// A worker that has stored only its epoch reports the offset zero.
+	isSkipped := epoch == l.state.Catalog().Epoch() && epoch<<nodeprotocol.EpochShift < report.GetApplied() && report.GetApplied() < l.state.Catalog().EpochStart()
+	if isSkipped && report.GetIncarnation() == 0 && (tracker == nil || tracker.session == 0) {
+		return epoch - 1
+	}
+	return epoch
 }
 
 // listRollbackClaims returns those of the registered workers that are not revoked, or nil.
