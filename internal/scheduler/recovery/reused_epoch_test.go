@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
@@ -32,6 +33,16 @@ func TestRecoveryBesideReleasedSchedulersHasNoOffset(t *testing.T) {
 	state := placementtest.NewAtVersion(t, 4, nil).State
 	require.NoError(t, manager.beginNextEpoch(state, 0, 0))
 	require.EqualValues(t, 1<<nodeprotocol.EpochShift, state.Number())
+}
+
+func TestTwoRecoveriesBelowCommandVersion5IssueDifferentNumbers(t *testing.T) {
+	testenv.ExpectFailure(t, "the number of the lost history is issued again")
+	manager := &Manager{process: processtest.New(t)}
+	lost, current := placementtest.NewAtVersion(t, 4, nil).State, placementtest.NewAtVersion(t, 4, nil).State
+	require.NoError(t, manager.beginNextEpoch(lost, 0, 0))
+	time.Sleep(3 * numberInterval)
+	require.NoError(t, manager.beginNextEpoch(current, 0, 0))
+	require.Greater(t, current.Number(), lost.Number(), "the number of the lost history is issued again")
 }
 
 func TestWrongClockLeavesHalfOfAnEpoch(t *testing.T) {
