@@ -10,4 +10,4 @@
 
 **Limit.** A stopped file origin passes for a mirror if another server has its address, and its objects have moved to a read-only server without the archive. Nothing that an empty scheduler can read tells those apart. The new cluster then accepts nothing, because of `cluster-id`.
 
-**Tests.** `TestMovedReadOnlyMirrorBlocksNoFill`, `TestMovedMirrorThatMayHaveTheArchiveStartsNoNewCluster`.
+**Tests.** `TestMovedReadOnlyMirrorBlocksNoFill`, `TestMovedMirrorThatMayHaveTheArchiveStartsNoNewCluster`, `TestBackupFillsSchedulersThatListAMovedMirror`.
