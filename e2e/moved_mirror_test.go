@@ -3,9 +3,11 @@ package e2e
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestBackupFillsSchedulersThatListAMovedMirror(t *testing.T) {
@@ -17,7 +19,14 @@ func TestBackupFillsSchedulersThatListAMovedMirror(t *testing.T) {
 	for _, scheduler := range dev.getSchedulers() {
 		scheduler.Command = append(scheduler.Command, "--origin", mirror.URL+"/new", "--origin", mirror.URL+"/old="+mirror.URL+"/new")
 	}
-	w.loseSchedulerDisksAndArchive(dev)
+	// The credentials keep cluster-id, without which the search ignores every failure.
+	waitUntil(t, "each scheduler has stored cluster-id", func() bool { return len(w.listFormerClusterFiles()) == len(dev.getSchedulers()) })
+	dev.killSchedulers(t)
+	require.NoError(t, os.RemoveAll(w.getArchiveDirectory()))
+	w.startSchedulers(dev.getSchedulers(), os.RemoveAll)
+	for _, scheduler := range dev.getSchedulers() {
+		waitUntilNodeIsReady(t, *scheduler)
+	}
 	w.runCommand("restore cluster.backup")
 	assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events --min-snapshot %d", w.getStatus().Snapshot))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
@@ -70,12 +71,16 @@ func TestStatusAdvisesToKeepADiskOfAReusedEpoch(t *testing.T) {
 func TestLateDiskOfAReusedEpochRevealsARollback(t *testing.T) {
 	w := newWorkspace(t)
 	w.startDiskOfReusedEpoch(2)
+	w.assertRollbackIsReported()
+}
+
+func (w workspace) assertRollbackIsReported() {
 	isReported := false
 	for deadline := time.Now().Add(15 * time.Second); !isReported && time.Now().Before(deadline); time.Sleep(pollInterval) {
 		output, _, _ := w.tryCommand("status")
 		isReported = strings.Contains(output, "nodes have seen a longer archive")
 	}
-	assert.True(t, isReported, "the rollback is not reported")
+	assert.True(w.t, isReported, "the rollback is not reported")
 }
 
 func TestDiskOfAReusedEpochIsKeptUntilItsLossIsAccepted(t *testing.T) {
@@ -109,24 +114,47 @@ func TestDiskOfAReusedEpochIsKeptUntilItsLossIsAccepted(t *testing.T) {
 	}
 }
 
-func TestDiskOfAnAbandonedRecoveryRevealsNoRollback(t *testing.T) {
-	w := newWorkspace(t)
-	store := t.TempDir()
+// startDiskOfUnfinishedRecovery interrupts a recovery that follows changeCatalog, and rolls the archive back to before both.
+// It starts the third scheduler once the others have ended a recovery of the same epoch.
+func (w workspace) startDiskOfUnfinishedRecovery(changeCatalog func()) {
+	store := w.t.TempDir()
 	dev := w.startDev("--workers", "0", "--gateways", "0", "--set", "heartbeat_interval=500ms")
 	schedulers := dev.getSchedulers()
 	w.restartWithArchive(schedulers, store)
-	dev.killSchedulers(t)
-	require.NoError(t, copyDisk(store))
+	dev.killSchedulers(w.t)
+	require.NoError(w.t, copyDisk(store))
+	if changeCatalog != nil {
+		for _, scheduler := range schedulers {
+			w.startNode(scheduler)
+		}
+		changeCatalog()
+		dev.killSchedulers(w.t)
+	}
 	w.startSchedulers(schedulers, os.RemoveAll)
 	w.waitUntilStatusNames("to continue without any")
 	for _, scheduler := range schedulers {
-		waitUntilDiskNamesArchive(t, scheduler, store)
+		waitUntilDiskNamesArchive(w.t, scheduler, store)
 	}
-	dev.killSchedulers(t)
+	dev.killSchedulers(w.t)
 	w.recoverOnNewMachines(schedulers[:2], store)
 	w.startSchedulers(schedulers[2:], keepDisk)
 	w.waitUntilStatusNames("keep the data directory of " + schedulers[2].Name)
+}
+
+func TestDiskOfAnAbandonedRecoveryRevealsNoRollback(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDiskOfUnfinishedRecovery(nil)
 	time.Sleep(5 * time.Second) // This covers the comparison of the disk, and several polls.
 	w.runCommand("dataset create later")
 	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(w.getStatus().Snapshot))
+}
+
+func TestDiskOfAnUnfinishedRecoveryRevealsARollback(t *testing.T) {
+	testenv.ExpectFailure(t, "the rollback is not reported")
+	w := newWorkspace(t)
+	w.startDiskOfUnfinishedRecovery(func() {
+		w.waitUntilSchedulersRecover()
+		w.runCommand("dataset create acknowledged")
+	})
+	w.assertRollbackIsReported()
 }

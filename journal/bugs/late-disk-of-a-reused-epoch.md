@@ -12,4 +12,4 @@
 
 **Limits.** `status` only advises keeping the disk in three cases. Below command version 5, no scheduler of v0.4.0 would store the rollback. A recovery that has not ended may be an abandoned one, whose disk must not stop the corrected cluster. And a disk from before the archive's last accepted loss, by the clock, is part of that loss.
 
-**Tests.** `TestLateDiskOfAReusedEpochRevealsARollback`, `TestDiskOfAReusedEpochIsKeptUntilItsLossIsAccepted`, `TestDiskOfAnAbandonedRecoveryRevealsNoRollback`, `TestStatusAdvisesToKeepADiskOfAReusedEpoch`.
+**Tests.** `TestLateDiskOfAReusedEpochRevealsARollback`, `TestDiskOfAReusedEpochIsKeptUntilItsLossIsAccepted`, `TestDiskOfAnAbandonedRecoveryRevealsNoRollback`, `TestStatusAdvisesToKeepADiskOfAReusedEpoch`. `TestDiskOfAnUnfinishedRecoveryRevealsARollback` is expected to fail: such a disk can have changes from before its recovery. A comparison of its last epoch end was not tried.
