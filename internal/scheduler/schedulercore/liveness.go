@@ -27,8 +27,9 @@ type workerTable struct {
 	byLiveness [placement.Dead + 1]list.List
 	// overdue holds the trackers that are alive and overdue.
 	overdue list.List
-	// registrations holds the reports of unregistered sessions.
-	registrations []*pb.WorkerReport
+	// registrations holds each name's latest report of an unregistered session, at the index in registrationIndexes.
+	registrations       []*pb.WorkerReport
+	registrationIndexes map[string]int
 	// changed holds the trackers that may need operations, and proposed those
 	// that have operations in the cycle in flight.
 	changed, proposed []*workerTracker

@@ -2,11 +2,16 @@ package schedulercore_test
 
 import (
 	"errors"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestFencedLeaderCountsTheCopiesOfRebootedWorkers(t *testing.T) {
@@ -71,4 +76,21 @@ func TestNewFencedLeaderKeepsReportingUnavailableChunks(t *testing.T) {
 		status := h.getStatus()
 		require.True(t, status.GetCountingChunks() || status.GetUnavailableChunks() == 1, "the new leader reports no unavailable chunk")
 	}
+}
+
+func TestFencedLeaderKeepsOneReportOfAnUnregisteredWorker(t *testing.T) {
+	h := newServingHarness(t)
+	h.archiveErr = errors.New("timeout")
+	h.setWorkersSilent(true)
+	h.runFor(15 * time.Second)
+	var specs []weak.Pointer[pb.WorkerSpec]
+	for sequence := range uint64(20) {
+		report := &pb.WorkerReport{Name: "new", Session: 1, Sequence: sequence + 1, Spec: &pb.WorkerSpec{Address: "new:1", Capacity: 1000, DownloadBudget: 100}}
+		specs = append(specs, weak.Make(report.GetSpec()))
+		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Workers: []*pb.WorkerReport{report}}, h.now)
+		h.runFor(time.Second)
+	}
+	runtime.GC()
+	assert.Len(t, slices.DeleteFunc(specs, func(spec weak.Pointer[pb.WorkerSpec]) bool { return spec.Value() == nil }), 1, "retained reports")
+	require.True(t, h.machine.State().WorkerByName("new").IsZero(), "the leader is not fenced")
 }

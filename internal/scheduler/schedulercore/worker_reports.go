@@ -19,7 +19,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	if tracker == nil || tracker.session != report.GetSession() {
 		if report.GetIncarnation() == 0 && (tracker == nil || tracker.formerSession != report.GetSession()) {
 			if !l.awaitsRevocations(now) {
-				t.registrations = append(t.registrations, report)
+				t.queueRegistration(report)
 			}
 			if tracker != nil {
 				tracker.recordUnregisteredReport(report, now)
@@ -94,23 +94,35 @@ func (l *leader) findDownload(worker placement.Worker, versionID uint64) placeme
 	return placement.Replica{}
 }
 
+// queueRegistration replaces the worker's earlier report, because a fenced leader runs no cycle that would consume them.
+func (t *workerTable) queueRegistration(report *pb.WorkerReport) {
+	if index, isQueued := t.registrationIndexes[report.GetName()]; isQueued {
+		t.registrations[index] = report
+		return
+	}
+	if t.registrationIndexes == nil {
+		t.registrationIndexes = map[string]int{}
+	}
+	t.registrationIndexes[report.GetName()] = len(t.registrations)
+	t.registrations = append(t.registrations, report)
+}
+
 // addWorkerOperations leaves half of the step to the planner.
 func (l *leader) addWorkerOperations(step *planner.Step) {
 	const maxRegistrations = 2000
 	t := &l.workers
-	// Only a worker's latest session registers.
 	isRegistering := map[string]bool{}
 	for _, report := range slices.Backward(t.registrations) {
 		name := report.GetName()
 		worker := l.state.WorkerByName(name)
 		isNewSession := worker.IsZero() || worker.Session() != report.GetSession()
-		if isNewSession && !isRegistering[name] && len(isRegistering) < maxRegistrations {
+		if isNewSession && len(isRegistering) < maxRegistrations {
 			isRegistering[name] = true
 			registration := &pb.Registration{Name: name, Operator: report.GetOperator(), Session: report.GetSession(), Spec: report.GetSpec()}
 			step.Add(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration})
 		}
 	}
-	t.registrations, l.recovery.readmitsAdopters = nil, l.readmitsAdopters(step)
+	t.registrations, t.registrationIndexes, l.recovery.readmitsAdopters = nil, nil, l.readmitsAdopters(step)
 
 	for len(t.changed) > 0 && !step.IsHalfFull() {
 		tracker := t.changed[0]
