@@ -8,6 +8,8 @@
 
 **Fix.** It loads the stored snapshot before it starts the relay, and uses its revoked names until it serves a snapshot.
 
-**Cost.** The relay starts after that load. The file is not flushed, so a power failure can lose the revocations of the last seconds until a scheduler answers.
+**Cost.** The relay starts after that load.
 
-**Tests.** `TestRestartedRelayKeepsRevocations`.
+**Power failures.** At first the file was never flushed, so a power failure could lose the recent revocations, or all of them after a rewrite. It is now flushed, in the background, when the revoked names change, and at each rewrite while any name is revoked. A failure before that flush ends is like one before the update arrived.
+
+**Tests.** `TestRestartedRelayKeepsRevocations`, and `TestWritesOfRevokedNamesAreFlushed`, which records the flushes and cuts no power.

@@ -1,8 +1,8 @@
 // Package snapshotfile keeps a gateway's snapshot on its disk, so that a restart needs only deltas.
 //
 // The file holds the pages of a full snapshot and then the later deltas, each with its length and
-// checksum. It is a cache: nothing is flushed, a reader stops at the first damaged record, and a
-// gateway uses the result only after a scheduler has confirmed it.
+// checksum. A reader stops at the first damaged record, and a gateway serves the result only after a
+// scheduler has confirmed it. A relay uses the revoked names at once, so only their writes are flushed.
 package snapshotfile
 
 import (
@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -47,6 +48,9 @@ type File struct {
 	wakeups chan struct{}
 	// pageBytes and size, the end of the last valid record, belong to Run.
 	pageBytes, size int64
+	// flushedNames are the revoked names of the last flush. They belong to Run too.
+	flushedNames []string
+	syncPath     func(path string) error
 
 	mutex sync.Mutex
 	// newest results from the file and the records in queue, unless needsRewrite.
@@ -57,7 +61,7 @@ type File struct {
 
 // Open also returns the stored snapshot, or nil if the file is missing or has no intact one.
 func Open(directory string) (*File, *snapshot.Snapshot) {
-	f := &File{path: filepath.Join(directory, Name), wakeups: make(chan struct{}, 1)}
+	f := &File{path: filepath.Join(directory, Name), wakeups: make(chan struct{}, 1), syncPath: fsync.SyncPath}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	records, current := make(chan record, 4), snapshot.Empty()
@@ -179,7 +183,22 @@ func (f *File) writeUpdates() error {
 	// This overwrites a damaged tail.
 	_, err = file.WriteAt(queue, f.size)
 	f.size += int64(len(queue))
-	return errors.Join(err, file.Truncate(f.size), file.Close())
+	if err := errors.Join(err, file.Truncate(f.size), file.Close()); err != nil {
+		return err
+	}
+	if slices.Equal(newest.RevokedNodes(), f.flushedNames) {
+		return nil
+	}
+	return f.flushFile(newest)
+}
+
+// flushFile makes the file, which holds stored, and its directory entry durable.
+func (f *File) flushFile(stored *snapshot.Snapshot) error {
+	if err := errors.Join(f.syncPath(f.path), f.syncPath(filepath.Dir(f.path))); err != nil {
+		return err
+	}
+	f.flushedNames = stored.RevokedNodes()
+	return nil
 }
 
 // rewriteFile uses a constant temporary name, so that crashes leave at most one such file.
@@ -194,7 +213,17 @@ func (f *File) rewriteFile(full *snapshot.Snapshot) error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), f.path)
+	if len(full.RevokedNodes()) == 0 && len(f.flushedNames) == 0 {
+		return os.Rename(file.Name(), f.path)
+	}
+	// A rename can become durable before the contents, which would lose the earlier revocations too.
+	if err := f.syncPath(file.Name()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), f.path); err != nil {
+		return err
+	}
+	return f.flushFile(full)
 }
 
 func writePages(writer io.Writer, full *snapshot.Snapshot) (size int64, err error) {
