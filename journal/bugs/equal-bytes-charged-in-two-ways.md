@@ -8,6 +8,8 @@
 
 **Fix.** The planner uses one charge for free space, fill and admission: the shared file once, and the metadata for each version (`placement/duplicates.go`). It is derived beside `Usage`, which `Apply` and the digest still use. Moves end, because a destination never ends as full as its source was.
 
-**Cost.** A pair of equal copies needs two moves to relieve its worker. `status` and `node list` still omit the further metadata from used bytes.
+**Cost.** A pair of equal copies needs two moves to relieve its worker.
 
-**Tests.** `TestMoveToNewURLsMovesNoReplica`, `TestMovesOfEqualContentsEnd`, `TestMetadataOfEqualChunksFitsTheCapacity`, `TestRandomClustersWithEqualContents`.
+**Reports.** At first, `status`, `node list`, the metrics and `plan` omitted the further metadata from the used bytes, and showed 12,288 for 970,752. They now use the planner's charge.
+
+**Tests.** `TestMoveToNewURLsMovesNoReplica`, `TestMovesOfEqualContentsEnd`, `TestMetadataOfEqualChunksFitsTheCapacity`, `TestRandomClustersWithEqualContents`, `TestUsedBytesIncludeTheMetadataOfEqualChunks`.

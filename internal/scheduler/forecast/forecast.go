@@ -112,14 +112,14 @@ func Run(ctx context.Context, current *placement.State, request Request) (*Resul
 func isRemaining(worker placement.Worker) bool { return worker.IsEligible() && !worker.IsDraining() }
 
 func getFill(worker placement.Worker) float64 {
-	return float64(worker.Usage().UsedBytes) / float64(worker.Spec().GetCapacity())
+	return float64(worker.GetOccupiedBytes()) / float64(worker.Spec().GetCapacity())
 }
 
 func summarizeFinalState(current *placement.State, result *Result) {
 	var usedBytes, capacity int64
 	for worker := range current.Workers() {
 		if isRemaining(worker) {
-			usedBytes, capacity = usedBytes+worker.Usage().UsedBytes, capacity+worker.Spec().GetCapacity()
+			usedBytes, capacity = usedBytes+worker.GetOccupiedBytes(), capacity+worker.Spec().GetCapacity()
 			result.FinalMaxFill = max(result.FinalMaxFill, getFill(worker))
 		}
 	}

@@ -48,7 +48,7 @@ func summarizeSite(current *placement.State, name string) Site {
 			continue
 		}
 		site.Workers++
-		usedBytes += worker.Usage().UsedBytes
+		usedBytes += worker.GetOccupiedBytes()
 		capacity += worker.Spec().GetCapacity()
 		for version := range worker.Versions() {
 			if version.FindReplica(worker).State() == placement.Listed {

@@ -5,7 +5,7 @@ import (
 )
 
 // This file derives the space that a worker's files occupy if several of its versions have equal bytes: those
-// share one file, and each has its own metadata. Only the planner reads the result; Apply and the digest use Usage.
+// share one file, and each has its own metadata. Only the planner and the reports read the result; Apply and the digest use Usage.
 
 // recordSet selects replica records by state.
 type recordSet int

@@ -26,7 +26,7 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, observed workerObserva
 			status.AliveWorkers++
 		}
 		status.CapacityBytes += getUsableCapacity(worker)
-		status.UsedBytes += worker.Usage().UsedBytes
+		status.UsedBytes += worker.GetOccupiedBytes()
 		status.ListedBytes += worker.Usage().Bytes[placement.Listed]
 		status.RetiredBytes += getRetiredBytes(worker.Usage())
 		if problem := l.explainWorker(worker, now); problem != "" {
@@ -61,7 +61,7 @@ func getUsableCapacity(worker placement.Worker) int64 {
 	if worker.IsMember() {
 		return worker.Spec().GetCapacity()
 	}
-	return min(worker.Spec().GetCapacity(), worker.Usage().UsedBytes)
+	return min(worker.Spec().GetCapacity(), worker.GetOccupiedBytes())
 }
 
 // ListNodes lists workers and gateways by name, and leaves the schedulers to the driver.
@@ -76,7 +76,7 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 		info := &pb.WorkerInfo{
 			Name: worker.Name(), Operator: worker.Operator(), Spec: worker.Spec(), Status: worker.ToStatus(),
 			Lagging: tracker.isLagging, Applied: tracker.applied, Revoked: c.state.IsRevoked(worker.Name()),
-			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: getRetiredBytes(usage),
+			UsedBytes: worker.GetOccupiedBytes(), ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: getRetiredBytes(usage),
 			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
 		}
 		info.Status.Liveness = getObservedLiveness(worker, observed)
