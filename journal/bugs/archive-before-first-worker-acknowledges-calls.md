@@ -9,3 +9,5 @@
 **Fix.** If `cluster-id` shows that this cluster had a submission, and the catalog has no version, calls wait for a worker or for `recover`. Without that file and without a node, nothing tells the two apart.
 
 **Test.** `TestArchiveFromBeforeTheFirstWorkerOfAUsedClusterAcknowledgesNothing`.
+
+**Open.** `TestArchiveFromBeforeTheFirstWorkerAcknowledgesNothingWithoutAClusterIDFile` is expected to fail. A fix would make every recovery of a cluster that has never had a worker wait for `recover`.

@@ -13,3 +13,5 @@ Packets that arrive after their range has timed out have [their own note](late-p
 **Cost.** Fewer retries at a low budget.
 
 **Tests.** `TestErrorResponsesStayWithinTheBudget`, `TestErrorPagesCountAgainstTheBudget`.
+
+**Open.** `TestFirstErrorResponsesStayWithinTheBudget` is expected to fail: 64 small ranges that each get a page of a third of the budget receive 21 budgets in the first cycle. A worker learns a page's size only from the first one, and until then would have to send each source one request at a time. That was not tried.

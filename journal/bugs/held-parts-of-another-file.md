@@ -10,6 +10,6 @@
 
 **Cost.** A second SHA-256 of the object. A rewrite that shares a part with a retained file is hashed although its origin attests it.
 
-**Remains.** With an attesting origin, a publisher who forges parts on purpose could name some that workers begin to retain only after the check. That was not tried.
+**Parts that workers begin to retain after the check.** Forging those on purpose is abuse by a trusted party, which is outside the fault model, and it did not repeat on real processes with an attesting origin: with the other file deleted during an outage of the object or a pause of downloads, no part was reused, and the change failed or became visible as a whole copy from its own object.
 
 **Tests.** `TestHeldPartsOfAnotherFileAreRefused`, `TestPartHasherFindsTheFirstWrongPart`, `TestRetainedPartIsHeldForOtherContents`.

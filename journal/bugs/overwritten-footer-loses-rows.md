@@ -13,3 +13,5 @@
 **Cost.** A worker uploads about 64 KiB for each replaced Parquet or ZIP chunk. If the holders fail, or need over 3 s plus 1 s for each 10 MB of the chunk, the leader reads the whole object, eight at a time, and again in each repeated check. A chunk without a responsive holder needs `--allow-shrink` if its object is overwritten, or arrives at under an eighth of 1 MB/s. With 1 MB/s for each read, an independent tester (a model) saw a valid import of eight chunks fail on an origin of 1.5 MB/s (`TestVerificationOutlastsItsShareOfASlowOrigin`). A dry run still trusts the origin, so it can pass a correction that then fails.
 
 **Tests.** `TestOverwrittenObjectOfEqualSizeDoesNotLetACorrectionLoseRows`, `TestOverwrittenObjectDoesNotLetACorrectionLoseRowsIfItsHoldersAreSlow`, `TestOverwrittenObjectDoesNotLetACorrectionLoseRowsWithoutAHolder`, `TestReplacedRowsAreCountedInAnIntactObjectIfItsHoldersAreSlow`, `TestFooterInTheOriginCountsOnlyIfItHasThePublishedBytes`, `TestVerificationOfATricklingObjectTimesOut`.
+
+**Open.** `TestDryRunRefusesACorrectionThatLosesTheRowsOfAnOverwrittenObject` is expected to fail. The submission loses no row, and a dry run that verified the footer would depend on the workers' upload limits or read the whole object.

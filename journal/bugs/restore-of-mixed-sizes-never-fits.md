@@ -11,3 +11,5 @@
 **Cost.** One pass over the workers for each distinct size, of which those within 1% count as one.
 
 **Tests.** `TestRestoreCountsTheCopiesThatFitInEachGap`, `TestRestoreOfTwoChunkSizesTakesStepsIfTheGapsHoldTooFewCopies`.
+
+**Open.** `TestRestoreTakesStepsIfNoPackingOfItsCopiesFits` is expected to fail. Five gaps of 107 bytes pass both conditions for three copies of one chunk of 54 and four of 28, but hold only 9 of the 12 small copies. A sufficient condition would split changes that fit, and was not tried.

@@ -13,3 +13,5 @@
 **Tests.** `TestOriginBudgetHoldsForSmallChunks`.
 
 **Regression**, found by an independent tester (a model) of these fixes. The exemption needed a sum of zero, which one small append in each cycle prevented, so a chunk above a cycle's budget waited without limit. It now applies while no download from the origin is running and the finished ones leave some of the budget. That download keeps its share for their bytes too, so the mean rate holds. Downloads that overlap without any pause can still delay such a chunk, as in v0.4.0. Tests: `TestAppendsStarveNoLargerChunkUnderAnOriginBudget`, `TestOriginBudgetHoldsForChunksThatDoNotDivideIt`.
+
+**Open.** `TestOverlappingAppendsStarveNoLargerChunkUnderAnOriginBudget` is expected to fail: appends that use 30% of the setting delay the larger chunk until they pause. A fix must reserve the budget for a waiting chunk, which delays the appends. It was not tried.

@@ -13,3 +13,5 @@
 **Why no narrower rule was kept.** Up to its deadline, a stalled engine sends the same bytes as a healthy one that computes, so a rule that displaces one displaces the other. A backup that is ahead may not finish, and one that has finished may have failed. Two operators could confirm an end only after a break, but a query that makes every engine fail can break one response and end the others normally. The gateway would turn that error into a truncated answer. The end of another run says nothing about the end of the one that broke.
 
 **Tests.** `TestShorterAnswerDoesNotEndABrokenEngineAnswer`, which the attempt had limited to one operator, and `TestOneShorterAnswerAtEachBreakDoesNotEndAnEngineAnswer`.
+
+`TestThirdEngineAnswersAfterTwoStallOrBreak` is expected to fail for the same reason: the first engine stalls, so no other is asked, and the healthy third one is never reached.

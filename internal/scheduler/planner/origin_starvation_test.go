@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
@@ -59,4 +60,23 @@ func TestOriginBudgetHoldsForChunksThatDoNotDivideIt(t *testing.T) {
 		}
 		assert.LessOrEqual(t, originBytes, cycleCount*originBudget+2*size, "size=%d", size)
 	}
+}
+
+func TestOverlappingAppendsStarveNoLargerChunkUnderAnOriginBudget(t *testing.T) {
+	testenv.ExpectFailure(t, "the larger chunk waits until the appends pause")
+	h := newHarness(t)
+	h.addCurrentWorkers(6, "", 1<<30, 200_000)
+	h.SetSetting("origin_budget", "2000B/s")
+	var change placement.Change
+	// The appends use 30% of the budget, and each is assigned before the previous one is complete.
+	for index := range int64(300) {
+		h.Put(h.NewChunk(index, index+1, 20))
+		if index == 20 {
+			change = h.Put(h.NewChunk(1000, 1001, 3000))
+		}
+		h.runExtraCycle()
+	}
+	isStarved := change.IsPending()
+	h.runUntilVisible(20, change)
+	require.False(t, isStarved, "the larger chunk waits until the appends pause")
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -40,4 +41,16 @@ func TestArchiveFromBeforeTheFirstWorkerOfAUsedClusterAcknowledgesNothing(t *tes
 	require.NoError(t, err)
 	h.runFor(time.Minute)
 	assert.NoError(t, h.core.CheckArchiveIsCurrent())
+}
+
+func TestArchiveFromBeforeTheFirstWorkerAcknowledgesNothingWithoutAClusterIDFile(t *testing.T) {
+	testenv.ExpectFailure(t, "the rolled-back archive acknowledges calls")
+	h := newHarness(t, 0)
+	archived := h.encodeBackup()
+	h.addWorkers(3)
+	h.submitChunk(3, nil)
+	h.setWorkersSilent(true)
+	h.restoreBackup(archived)
+	h.runFor(time.Minute)
+	require.Error(t, h.core.CheckArchiveIsCurrent(), "the rolled-back archive acknowledges calls")
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -166,13 +167,17 @@ func TestNodesThatMissedAnAcceptedLossReportNoRollback(t *testing.T) {
 	}
 }
 
+func (h *harness) restartAdoptingWorkers() {
+	h.restartWorkers()
+	for _, worker := range h.workers {
+		worker.findings.Spec = &pb.WorkerSpec{Adopts: true}
+	}
+}
+
 func TestRecoveryStartsNoFinishedMigration(t *testing.T) {
 	h := newHarness(t, 3)
 	restartAdoptingWorkers := func() {
-		h.restartWorkers()
-		for _, worker := range h.workers {
-			worker.findings.Spec = &pb.WorkerSpec{Adopts: true}
-		}
+		h.restartAdoptingWorkers()
 		h.runFor(time.Minute)
 	}
 	restartAdoptingWorkers()
@@ -219,4 +224,30 @@ func TestGatewaysLearnOfWholeCopiesWhosePartsAreLost(t *testing.T) {
 		}
 	}
 	assert.Equal(t, []uint32{h.getRecord(0).ID()}, holders)
+}
+
+func TestRecoveryStartsNoFinishedMigrationIfItsLeaderStops(t *testing.T) {
+	testenv.ExpectFailure(t, "the finished migration is running again")
+	h := newHarness(t, 3)
+	isMigrating := func() bool { return h.machine.State().Settings().Migrating }
+	h.restartAdoptingWorkers()
+	h.runFor(time.Minute)
+	require.True(t, isMigrating())
+	h.changeSettings(map[string]string{"migrating": "false"})
+	h.recoverFromArchive()
+	h.restartAdoptingWorkers()
+	// The leader stops after the commit that registers the first worker.
+	h.isPartitioned = true
+	for deadline := h.now + time.Minute; h.getRecord(0).IsZero(); {
+		require.Less(t, h.now, deadline, "no worker is registered")
+		if h.runFor(50 * time.Millisecond); len(h.proposals) > 0 {
+			command := h.proposals[0]
+			h.proposals = h.proposals[1:]
+			h.apply(command)
+		}
+	}
+	h.isPartitioned = false
+	h.restartFromCheckpoint()
+	h.runFor(time.Minute)
+	assert.False(t, isMigrating(), "the finished migration is running again")
 }
