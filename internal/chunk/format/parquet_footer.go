@@ -22,6 +22,7 @@ const (
 type Footer struct {
 	Schema       []schemaElement       `thrift:"2,required"`
 	RowGroups    []RowGroup            `thrift:"4,required"`
+	CreatedBy    string                `thrift:"6,optional"`
 	ColumnOrders []parquet.ColumnOrder `thrift:"7,optional"`
 }
 
@@ -77,8 +78,14 @@ type ColumnMetadata struct {
 	DataPageOffset        int64                    `thrift:"9,required"`
 	DictionaryPageOffset  int64                    `thrift:"11,optional"`
 	Statistics            columnStatistics         `thrift:"12,optional"`
+	EncodingStats         []pageEncoding           `thrift:"13,optional"`
 	BloomFilterOffset     int64                    `thrift:"14,optional"`
 	BloomFilterLength     int32                    `thrift:"15,optional"`
+}
+
+type pageEncoding struct {
+	PageType parquet.PageType `thrift:"1,optional"`
+	Encoding parquet.Encoding `thrift:"2,optional"`
 }
 
 type columnStatistics struct {

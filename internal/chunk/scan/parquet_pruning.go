@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/parquet-go/parquet-go/bloom"
@@ -149,7 +150,7 @@ func (g *groupScan) pruneRows() error {
 		}
 		column := g.readers[condition.column.firstColumn]
 		addPageIndex(column, condition.mayMatchBetween)
-		if metadata := &column.metadata.MetaData; int64(metadata.BloomFilterLength) < metadata.TotalCompressedSize {
+		if metadata := &column.metadata.MetaData; int64(metadata.BloomFilterLength) < metadata.TotalCompressedSize && g.isBloomFilterComplete(metadata) {
 			indexes = append(indexes, indexRead{metadata.BloomFilterOffset, metadata.BloomFilterLength, func(data []byte) error {
 				if isExcludedByBloomFilter(data, condition.sorted) {
 					g.selection = nil
@@ -198,6 +199,18 @@ func (t *valueType) isInIndex(bound []byte, index *parquet.ColumnIndex) bool {
 		}
 	}
 	return false
+}
+
+// isBloomFilterComplete doubts a column that has overflowed its dictionary, because parquet-go has hashed only the dictionary.
+// Applications can replace that library's name, so the Apache writers are the exception.
+func (p *parquetFile) isBloomFilterComplete(column *format.ColumnMetadata) bool {
+	var hasDictionary, hasOtherValues bool
+	for _, pages := range column.EncodingStats {
+		usesDictionary := pages.PageType == parquet.DictionaryPage || isDictionaryEncoding(pages.Encoding)
+		hasDictionary, hasOtherValues = hasDictionary || usesDictionary, hasOtherValues || !usesDictionary
+	}
+	writer, _, _ := strings.Cut(p.footer.CreatedBy, " ")
+	return !hasDictionary || !hasOtherValues || slices.Contains([]string{"parquet-mr", "parquet-cpp-arrow", "parquet-rs"}, writer)
 }
 
 func isExcludedByBloomFilter(data []byte, values [][]byte) bool {
