@@ -1,7 +1,11 @@
 package cli
 
 import (
+	"crypto/tls"
+	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +18,40 @@ import (
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
+
+func TestLifetimeOfClientCredentialsStartsByTheSchedulersClocks(t *testing.T) {
+	const clockOffset = 20 * time.Hour
+	directory := filepath.Join(t.TempDir(), "cluster")
+	var servers []*httptest.Server
+	var addresses []string
+	for range 3 {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Date", time.Now().Add(clockOffset).UTC().Format(http.TimeFormat))
+		}))
+		t.Cleanup(server.Close)
+		servers, addresses = append(servers, server), append(addresses, server.Listener.Addr().String())
+	}
+	_, err := executeCommand(t, "init", "--dir", directory, "--schedulers", strings.Join(addresses, ","))
+	require.NoError(t, err)
+	for index, server := range servers {
+		credentials, err := pki.Load(filepath.Join(directory, fmt.Sprint("scheduler-", index+1)))
+		require.NoError(t, err)
+		server.Listener = tls.NewListener(server.Listener, credentials.PublicServerTLS())
+		server.Start()
+	}
+	for _, roleArguments := range [][]string{{"admin"}, {"publisher", "--dataset", "events"}} {
+		output, err := executeCommand(t, append([]string{"token", "create", "--dir", directory, "--ttl", "1h", "--role"}, roleArguments...)...)
+		require.NoError(t, err)
+		credentials, err := pki.Load(filepath.Dir(output))
+		require.NoError(t, err)
+		certificate, err := credentials.PublicServerTLS().GetCertificate(nil)
+		require.NoError(t, err)
+		leaf := certificate.Leaf
+		// The allowance for clock skew is equal at both ends of the validity.
+		midpoint := leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2)
+		assert.WithinDuration(t, time.Now().Add(clockOffset+30*time.Minute), midpoint, time.Minute, roleArguments[0])
+	}
+}
 
 func TestTokensAreCreatedOffline(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "cluster")

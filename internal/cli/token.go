@@ -40,7 +40,7 @@ For a publisher or admin, write a directory with a certificate and a client.yaml
 and print the path of that file.
 
 Both are signed with the CA in --dir, and need no running node. --ttl starts by the schedulers'
-clocks if most of them answer within 3 s, and otherwise by this machine's.
+clocks if two of them answer within 3 s, and otherwise by this machine's.
 
 With --uses, print an invitation, with which an operator starts that many workers, at most 10,000.
 It needs an administrator's credentials and a running cluster, and not the CA. Above about a

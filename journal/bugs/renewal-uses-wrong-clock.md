@@ -6,10 +6,14 @@
 
 **Cause.** Expiry used the median clock, and signing the local one.
 
-**Fix.** Joins, renewals and a scheduler's own certificate use the median. `token create --ttl` reads the schedulers' clocks, for a token and for a client's credentials, and takes their median if a majority answers. `init` has no `--ttl`, and no scheduler runs yet.
+**Fix.** Joins, renewals and a scheduler's own certificate use the median. `token create --ttl` reads the schedulers' clocks, for a token and for a client's credentials, and takes their median if two answer. `init` has no `--ttl`, and no scheduler runs yet.
 
 **Tests.** `TestCertificatesAreIssuedByTheMedianClock`, `TestTokenCreatedWithASlowClockLastsItsLifetime`, `TestClusterTimeNeedsAMajorityOfSchedulers`.
 
 **Cost.** The CA can still stay offline. The command then waits for up to 3 s, and uses the local clock, since no other source of time exists there.
+
+**A regression of that fix,** found by an independent tester (a model) of the operator's tools. The majority was one of the addresses. With one address, as for a proxy, one scheduler's clock decided: credentials with `--ttl 3s` lasted 20 h. Two different schedulers must now answer. `TestOneSchedulerBehindAllAddressesDecidesNoClusterTime` shows it. `TestTokenCreatedWithASlowClockLastsItsLifetime` had relied on one address, and now has two. `TestLifetimeOfClientCredentialsStartsByTheSchedulersClocks` covers the command for a publisher and an administrator.
+
+**Open.** With one address the local clock decides, as in v0.4.0: two clocks that differ do not show which is wrong. A scheduler could announce its median in a further header, which was not attempted. `TestSlowLocalClockWithOneAddressDecidesNoClusterTime` has the former input of the test above, and is expected to fail.
 
 **Side effect.** The first clock polls are now faster. `TestFileOriginRefusesTheFirstReadOfARevokedName` counted them as polls of the revoked names, so it read too early and failed. It now counts only `FindRevoked` calls; its assertions are unchanged.

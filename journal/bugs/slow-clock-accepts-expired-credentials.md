@@ -14,4 +14,4 @@
 
 **What remains.** A server that has read no other clock, or only one that is over 48 hours ahead, uses its own. Its inputs are then those of a correct clock beside a fast peer, which could otherwise expire every credential. A stored or signed time as a lower bound has the same fault after a clock was ahead.
 
-**Tests.** `TestSchedulerWithASlowClockRefusesExpiredCredentials`, `TestHandshakeUsesTheMedianClock`, `TestOneWrongClockChangesNoLifetime`, `TestOnlySchedulersOfTheClusterSupplyOneClockEach`. `TestSlowClockWithoutAMajorityRefusesExpiredCredentials`, `TestTieOfClocksExpiresTokens`, `TestTieWithAFastPeerExpiresNoDefaultCredentials`. `TestVerySlowClockWithoutAMajorityRefusesExpiredCredentials` is expected to fail.
+**Tests.** `TestSchedulerWithASlowClockRefusesExpiredCredentials`, `TestHandshakeUsesTheMedianClock`, `TestOneWrongClockChangesNoLifetime`, `TestOnlySchedulersOfTheClusterSupplyOneClockEach`. `TestSlowClockWithoutAMajorityRefusesExpiredCredentials`, `TestTieOfClocksExpiresTokens`, `TestTieOfClocksEndsARunningRequest`, `TestTieWithAFastPeerExpiresNoDefaultCredentials`. `TestVerySlowClockWithoutAMajorityRefusesExpiredCredentials` is expected to fail.

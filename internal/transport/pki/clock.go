@@ -18,6 +18,8 @@ const (
 	clockPollTimeout  = 10 * time.Second
 	// clusterTimeTimeout delays a command on a machine that reaches no scheduler.
 	clusterTimeTimeout = 3 * time.Second
+	// minClusterTimeSamples is a majority of the three schedulers, however many addresses a client has.
+	minClusterTimeSamples = 2
 )
 
 // clockHeader has the sender's wall clock in RFC 3339 with fractional seconds. An earlier release sends only Date.
@@ -128,7 +130,7 @@ func (c *Credentials) PollClocks(ctx context.Context, getAddresses func() []stri
 }
 
 // FetchClusterTime returns the time by which the schedulers at addresses judge expiry.
-// It is the local time unless a majority of them answers within clusterTimeTimeout.
+// It is the local time unless two different schedulers answer within clusterTimeTimeout.
 func (a *Authority) FetchClusterTime(addresses []string) time.Time {
 	ctx, cancel := context.WithTimeout(context.Background(), clusterTimeTimeout)
 	defer cancel()
@@ -136,7 +138,7 @@ func (a *Authority) FetchClusterTime(addresses []string) time.Time {
 	anonymous.sampleClocks(ctx, addresses)
 	now := time.Now()
 	times := anonymous.clock.appendReadings(nil, now)
-	if 2*len(times) <= len(addresses) {
+	if len(times) < minClusterTimeSamples {
 		return now
 	}
 	// The local clock only resolves a tie.

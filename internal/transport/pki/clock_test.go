@@ -143,7 +143,8 @@ func TestCertificatesAreIssuedByTheMedianClock(t *testing.T) {
 func joinWithTokenOfSlowClock(t *testing.T, lifetime time.Duration) error {
 	authority := newTestAuthority(t, 0)
 	server := newSchedulerWithPeers(t, authority, 2*time.Hour, 2*time.Hour)
-	token, err := authority.CreateToken(workerIdentity, lifetime, serveClock(t, server, 2*time.Hour))
+	peer := issueCredentials(t, authority, Identity{Role: RoleScheduler, Name: "peer0"})
+	token, err := authority.CreateToken(workerIdentity, lifetime, serveClock(t, server, 2*time.Hour), serveClock(t, peer, 2*time.Hour))
 	require.NoError(t, err)
 	_, certificateRequest, err := createCertificateRequest()
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -20,6 +21,19 @@ func TestTieOfClocksExpiresTokens(t *testing.T) {
 	require.NoError(t, err)
 	_, err = identityService{credentials: server}.Join(t.Context(), &pb.JoinRequest{Token: token})
 	assert.ErrorContains(t, err, "expired at")
+}
+
+func TestTieOfClocksEndsARunningRequest(t *testing.T) {
+	authority := newTestAuthority(t, time.Hour)
+	server, admin := newSchedulerWithPeers(t, authority, 2*time.Hour), issueCredentials(t, authority, adminIdentity)
+	// By the peer's clock, the lifetime ends in 3 to 5 s.
+	admin.installShiftedCertificate(t, authority, time.Hour+3*time.Second)
+	require.Equal(t, http.StatusOK, serveRequest(server, admin, func(_ http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), 30*time.Second)
+		defer cancel()
+		<-ctx.Done()
+		assert.ErrorIs(t, context.Cause(ctx), errExpired)
+	}).Code)
 }
 
 func TestTieWithAFastPeerExpiresNoDefaultCredentials(t *testing.T) {
@@ -58,6 +72,26 @@ func TestClusterTimeNeedsAMajorityOfSchedulers(t *testing.T) {
 		}
 		assert.WithinDuration(t, time.Now().Add(test.expected), authority.FetchClusterTime(addresses), time.Minute, name)
 	}
+}
+
+func TestOneSchedulerBehindAllAddressesDecidesNoClusterTime(t *testing.T) {
+	authority := newTestAuthority(t, 0)
+	scheduler := issueCredentials(t, authority, schedulerIdentity)
+	for _, offset := range []time.Duration{-20 * time.Hour, 20 * time.Hour} {
+		var addresses []string
+		for range 3 {
+			addresses = append(addresses, serveClock(t, scheduler, offset))
+			assert.WithinDuration(t, time.Now(), authority.FetchClusterTime(addresses), time.Minute, "offset %s at %d addresses", offset, len(addresses))
+		}
+	}
+}
+
+// See journal/bugs/renewal-uses-wrong-clock.md.
+func TestSlowLocalClockWithOneAddressDecidesNoClusterTime(t *testing.T) {
+	testenv.ExpectFailure(t, "the lifetime starts by the local clock")
+	authority := newTestAuthority(t, 0)
+	address := serveClock(t, newSchedulerWithPeers(t, authority, 2*time.Hour, 2*time.Hour), 2*time.Hour)
+	assert.WithinDuration(t, time.Now().Add(2*time.Hour), authority.FetchClusterTime([]string{address}), time.Minute, "the lifetime starts by the local clock")
 }
 
 // See journal/bugs/slow-clock-accepts-expired-credentials.md.
