@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/migrate"
 )
 
 // copyRunningDisk returns a copy of the data directory of original.
@@ -70,6 +73,66 @@ func TestCopyOfDirectoriesWithoutAnArchiveTakesItsOwnClusterID(t *testing.T) {
 	w.startDev()
 	assert.Contains(t, w.runFailingCommand("recover --as-copy"), "to which nodes have reported")
 	assert.Equal(t, sourceID, w.getClusterID(""))
+}
+
+func killWorkersAndGateways(t *testing.T, dev *devCluster) {
+	for _, target := range slices.Concat(dev.listNodes("worker"), dev.listNodes("gateway")) {
+		killNode(t, target)
+	}
+}
+
+func TestUpgradedSourceWithoutRunningNodesRefusesToBecomeACopy(t *testing.T) {
+	w := newWorkspace(t)
+	w.withRelease("43b8777").startWithRows(1, 1, "heartbeat_interval=500ms").stop(t, syscall.SIGTERM)
+	dev := w.startDev()
+	sourceID := w.getClusterID("")
+	w.waitForCommandVersion5()
+	waitUntil(t, "the catalog records a node's report", func() bool {
+		w.runCommand("backup cluster.backup")
+		content, err := os.ReadFile(w.getPath("cluster.backup"))
+		require.NoError(t, err)
+		backup, err := migrate.DecodeBackup(bytes.NewReader(content))
+		require.NoError(t, err)
+		return backup.HasNodeReported()
+	})
+	scheduler, flag := w.startCopy(dev, t.TempDir(), w.copyRunningDisk)
+	waitUntilNotReady(t, scheduler, "archive")
+	w.runCommand("recover --as-copy %s", flag)
+	waitUntilNodeIsReady(t, scheduler)
+	w.requireCopyOf(sourceID, w.listChunks()[0], flag)
+
+	killWorkersAndGateways(t, dev)
+	w.waitUntilSchedulersRecover()
+	w.runCommand("leader transfer")
+	assert.Contains(t, w.runFailingCommand("recover --as-copy"), "to which nodes have reported", "under another leader")
+
+	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+	w.waitUntilSchedulersRecover()
+	assert.Contains(t, w.runFailingCommand("recover --as-copy"), "to which nodes have reported", "in a recovery from the archive")
+	assert.Equal(t, sourceID, w.getClusterID(""))
+}
+
+// See journal/bugs/wrong-config-makes-source-a-copy.md.
+func TestSourceWhoseNodesStoppedBeforeTheUpgradeRefusesToBecomeACopy(t *testing.T) {
+	testenv.ExpectFailure(t, "the source has become a copy")
+	w := newWorkspace(t)
+	dev := w.withRelease("43b8777").startWithRows(1, 1, "heartbeat_interval=500ms")
+	killWorkersAndGateways(t, dev)
+	origin := dev.getNode("origin")
+	upgraded := append([]*node{&origin}, dev.getSchedulers()...)
+	for _, target := range upgraded {
+		killNode(t, *target)
+	}
+	for _, target := range upgraded {
+		target.Command = slices.Concat([]string{binaryPath}, target.Command[1:])
+		w.startNode(target)
+		if target == &origin {
+			waitUntilNodeIsReady(t, origin)
+		}
+	}
+	w.waitForCommandVersion5()
+	_, _, err := w.tryCommand("recover --as-copy")
+	require.Error(t, err, "the source has become a copy")
 }
 
 func TestCopyOfDataDirectoriesNeedsNoAccessToItsSource(t *testing.T) {

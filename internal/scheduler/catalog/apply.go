@@ -208,6 +208,8 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		c.recoveredSequence = 0
 	case *pb.CatalogEffect_RecordRollback:
 		c.RecordRollback(effect.RecordRollback)
+	case *pb.CatalogEffect_RecordNodeReport:
+		c.hasNodeReported = true
 	case *pb.CatalogEffect_SetExtendedLeaseNames:
 		c.setExtendedLeaseNames(effect.SetExtendedLeaseNames.GetNames())
 	case *pb.CatalogEffect_RaiseCommandVersion:

@@ -49,6 +49,7 @@ type Catalog struct {
 	recoveredSequence                    uint64
 	roster                               *pb.Roster
 	arePartsEnabled, wasCreatedWithParts bool
+	hasNodeReported                      bool
 	// partSpecCount sums the lengths of Version.PartSpecs.
 	partSpecCount int
 

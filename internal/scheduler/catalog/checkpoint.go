@@ -99,7 +99,7 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 			CommitAges: c.commitAges, ServedBatches: c.servedBatches,
 			Settings: c.settings.ToProto(), HeldRetentionNanoseconds: int64(c.heldRetention), HeldSince: c.heldSince,
 			RevokedNodes: c.revoked, DrainedWorkers: c.drained.byAge.Values(), Archive: c.archive, EpochStart: c.epochStart, LostHistories: c.lostHistories,
-			EpochEnds: c.epochEnds, RolledBackNumber: c.rolledBackNumber,
+			EpochEnds: c.epochEnds, RolledBackNumber: c.rolledBackNumber, NodeHasReported: c.hasNodeReported,
 			Roster: c.roster, RecoveredSequence: c.recoveredSequence, PartsEnabled: c.arePartsEnabled, CreatedWithParts: c.wasCreatedWithParts,
 		},
 		versions:            newPreservedTable(c.versions.TakeView(), func(version Version) *versionRow { return version.versionRow }),

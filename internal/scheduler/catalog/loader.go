@@ -161,6 +161,7 @@ func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
 	c.roster, c.recoveredSequence = header.GetRoster(), header.GetRecoveredSequence()
 	c.commitAges, c.servedBatches = header.GetCommitAges(), header.GetServedBatches()
 	c.arePartsEnabled, c.wasCreatedWithParts = header.GetPartsEnabled(), header.GetCreatedWithParts()
+	c.hasNodeReported = header.GetNodeHasReported()
 	for _, name := range header.GetDrainedWorkers() {
 		c.drained.addElement(name, c.limits.drainedNames)
 	}

@@ -58,6 +58,8 @@ type leader struct {
 	barrierCount   uint64
 	// isCycleInFlight means that a proposed cycle has not been applied.
 	isCycleInFlight bool
+	// isNodeReportProposed means that this term has proposed catalog.NewNodeReportEffect.
+	isNodeReportProposed bool
 	// proposedCommandVersion is zero unless this term has proposed a raise.
 	proposedCommandVersion uint32
 	// usageCommands are the unproposed closings of the usageClosingPeriod that starts at usagePeriod.
@@ -168,6 +170,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.updateRoster(now)
 		l.revokeInvitedNames()
 		l.closeDueUsage()
+		l.recordNodeReport()
 		l.recordIssuedNumbers()
 		l.prepareNextProof(barrier, now)
 	}

@@ -198,6 +198,7 @@ type CatalogEffect struct {
 	//	*CatalogEffect_RecordCommitAges
 	//	*CatalogEffect_RecordRollback
 	//	*CatalogEffect_SetExtendedLeaseNames
+	//	*CatalogEffect_RecordNodeReport
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
 	Call          *Call `protobuf:"bytes,30,opt,name=call,proto3" json:"call,omitempty"`
@@ -593,6 +594,15 @@ func (x *CatalogEffect) GetSetExtendedLeaseNames() *NameList {
 	return nil
 }
 
+func (x *CatalogEffect) GetRecordNodeReport() bool {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_RecordNodeReport); ok {
+			return x.RecordNodeReport
+		}
+	}
+	return false
+}
+
 func (x *CatalogEffect) GetCall() *Call {
 	if x != nil {
 		return x.Call
@@ -781,6 +791,11 @@ type CatalogEffect_SetExtendedLeaseNames struct {
 	SetExtendedLeaseNames *NameList `protobuf:"bytes,562,opt,name=set_extended_lease_names,json=setExtendedLeaseNames,proto3,oneof"`
 }
 
+type CatalogEffect_RecordNodeReport struct {
+	// Sets CatalogHeader.node_has_reported.
+	RecordNodeReport bool `protobuf:"varint,620,opt,name=record_node_report,json=recordNodeReport,proto3,oneof"`
+}
+
 func (*CatalogEffect_Initialize) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CreateDataset) isCatalogEffect_Effect() {}
@@ -858,6 +873,8 @@ func (*CatalogEffect_RecordCommitAges) isCatalogEffect_Effect() {}
 func (*CatalogEffect_RecordRollback) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_SetExtendedLeaseNames) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_RecordNodeReport) isCatalogEffect_Effect() {}
 
 // Call identifies an API call across its attempts.
 type Call struct {
@@ -2196,6 +2213,8 @@ type CatalogHeader struct {
 	PartsEnabled     bool   `protobuf:"varint,40,opt,name=parts_enabled,json=partsEnabled,proto3" json:"parts_enabled,omitempty"`
 	// A release with parts initialized the cluster, so it began without older gateways.
 	CreatedWithParts bool `protobuf:"varint,41,opt,name=created_with_parts,json=createdWithParts,proto3" json:"created_with_parts,omitempty"`
+	// Only for a cluster that v0.3.0 or earlier created: a node has reported at command version 5, and after the cluster had an archive.
+	NodeHasReported bool `protobuf:"varint,620,opt,name=node_has_reported,json=nodeHasReported,proto3" json:"node_has_reported,omitempty"`
 	// Set from command version 5 on; see catalog/retention.go.
 	CommitAges *CommitAges `protobuf:"bytes,521,opt,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
 	// Set from command version 5 on; see catalog/usage.go.
@@ -2370,6 +2389,13 @@ func (x *CatalogHeader) GetPartsEnabled() bool {
 func (x *CatalogHeader) GetCreatedWithParts() bool {
 	if x != nil {
 		return x.CreatedWithParts
+	}
+	return false
+}
+
+func (x *CatalogHeader) GetNodeHasReported() bool {
+	if x != nil {
+		return x.NodeHasReported
 	}
 	return false
 }
@@ -3754,7 +3780,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xaa\x12\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xdb\x12\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3803,7 +3829,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x15raise_command_version\x18\xf4\x03 \x01(\rH\x00R\x13raiseCommandVersion\x12J\n" +
 	"\x12record_commit_ages\x18\x88\x04 \x01(\v2\x19.chunksched.v1.CommitAgesH\x00R\x10recordCommitAges\x12*\n" +
 	"\x0frecord_rollback\x18\xb1\x04 \x01(\x04H\x00R\x0erecordRollback\x12S\n" +
-	"\x18set_extended_lease_names\x18\xb2\x04 \x01(\v2\x17.chunksched.v1.NameListH\x00R\x15setExtendedLeaseNames\x12'\n" +
+	"\x18set_extended_lease_names\x18\xb2\x04 \x01(\v2\x17.chunksched.v1.NameListH\x00R\x15setExtendedLeaseNames\x12/\n" +
+	"\x12record_node_report\x18\xec\x04 \x01(\bH\x00R\x10recordNodeReport\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
@@ -3899,7 +3926,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
 	"invitation\x12C\n" +
 	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
-	"\x06record\"\xec\a\n" +
+	"\x06record\"\x99\b\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3927,7 +3954,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"epoch_ends\x18\xa0\x01 \x03(\v2\x17.chunksched.v1.EpochEndR\tepochEnds\x12-\n" +
 	"\x12rolled_back_number\x18\xa1\x01 \x01(\x04R\x10rolledBackNumber\x12#\n" +
 	"\rparts_enabled\x18( \x01(\bR\fpartsEnabled\x12,\n" +
-	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\x12;\n" +
+	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\x12+\n" +
+	"\x11node_has_reported\x18\xec\x04 \x01(\bR\x0fnodeHasReported\x12;\n" +
 	"\vcommit_ages\x18\x89\x04 \x01(\v2\x19.chunksched.v1.CommitAgesR\n" +
 	"commitAges\x12B\n" +
 	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\"Z\n" +
@@ -4270,6 +4298,7 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_RecordCommitAges)(nil),
 		(*CatalogEffect_RecordRollback)(nil),
 		(*CatalogEffect_SetExtendedLeaseNames)(nil),
+		(*CatalogEffect_RecordNodeReport)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_catalog_proto_msgTypes[19].OneofWrappers = []any{
