@@ -12,4 +12,12 @@
 
 **What remains.** A backup has no roster, so the first worker ends the wait, even one that is new or has missed the lost history.
 
-**Test.** `TestRecoveryOfAFillAcknowledgesNothingBeforeAWorkerReports`.
+An independent tester (a model) of the operator's tools then got replaced rows that way, from one new worker and a new gateway while the former nodes were down. The schedulers stop once a former node returns.
+
+**Why it stays.** Compare a fill with only new workers that is interrupted before its first snapshot. The archive is the same, byte for byte, and so are the reports of a new worker. That recovery is within the fault model and must end unattended. The rollback is outside it. These rules were considered, and none was built:
+
+- Count only a worker with an earlier number of this cluster. The interrupted fill then needs `recover`, even after a reboot. A former worker that missed the fill still ends the wait after a rollback.
+- Apply that only if the schedulers' disks were empty, which exempts a reboot. A fill that loses those disks then needs `recover`, and the same former worker still ends the wait. So does a new one after one further seal, because it has stored an epoch by then.
+- Archive a roster before the fill publishes. The copy of the archive can precede that record too.
+
+**Tests.** `TestRecoveryOfAFillAcknowledgesNothingBeforeAWorkerReports`, `TestNewWorkerEndsTheRecoveryOfAnInterruptedFill`. `TestNewWorkerEndsNoRecoveryAfterARollbackToAFill` is expected to fail.
