@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
@@ -33,6 +34,12 @@ func (f *Footer) HasTypeDefinedOrder(columnIndex int) bool {
 	}
 	_, isTypeDefined := f.ColumnOrders[columnIndex].Value.(*parquet.TypeDefinedOrder)
 	return isTypeDefined
+}
+
+// GetWriterName returns CreatedBy without its version.
+func (f *Footer) GetWriterName() string {
+	name, _, _ := strings.Cut(f.CreatedBy, " ")
+	return name
 }
 
 // FindKeyColumn returns the index of the column that ValidateParquet checks, or -1.
@@ -78,14 +85,8 @@ type ColumnMetadata struct {
 	DataPageOffset        int64                    `thrift:"9,required"`
 	DictionaryPageOffset  int64                    `thrift:"11,optional"`
 	Statistics            columnStatistics         `thrift:"12,optional"`
-	EncodingStats         []pageEncoding           `thrift:"13,optional"`
 	BloomFilterOffset     int64                    `thrift:"14,optional"`
 	BloomFilterLength     int32                    `thrift:"15,optional"`
-}
-
-type pageEncoding struct {
-	PageType parquet.PageType `thrift:"1,optional"`
-	Encoding parquet.Encoding `thrift:"2,optional"`
 }
 
 type columnStatistics struct {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/parquet-go/parquet-go/bloom"
@@ -87,6 +86,10 @@ func (t *valueType) isWithinMaximum(value, highest []byte) bool {
 
 func (p *parquetFile) isExcludedByStatistics(group *format.RowGroup) bool {
 	return slices.ContainsFunc(p.conditions, func(condition *columnCondition) bool {
+		// polars, which states no version, has taken a page's minimum for equal to any longer value that starts with it.
+		if condition.column.valueType.physical == parquet.ByteArray && p.footer.GetWriterName() == "Polars" {
+			return false
+		}
 		// The null count is not used: some writers understate it, and nothing in the footer contradicts them.
 		hasNoNull := condition.column.definitionLevel == 0
 		return (!condition.matchesNull || hasNoNull) && !condition.mayMatchBetween(condition.column.valueType.widenBounds(p.getBounds(group, condition.column)))
@@ -201,16 +204,10 @@ func (t *valueType) isInIndex(bound []byte, index *parquet.ColumnIndex) bool {
 	return false
 }
 
-// isBloomFilterComplete doubts a column that has overflowed its dictionary, because parquet-go has hashed only the dictionary.
-// Applications can replace that library's name, so the Apache writers are the exception.
+// isBloomFilterComplete doubts a column with a dictionary, of which parquet-go and arrow-go have omitted values.
+// Applications can replace those libraries' names, so the trusted writers are listed instead.
 func (p *parquetFile) isBloomFilterComplete(column *format.ColumnMetadata) bool {
-	var hasDictionary, hasOtherValues bool
-	for _, pages := range column.EncodingStats {
-		usesDictionary := pages.PageType == parquet.DictionaryPage || isDictionaryEncoding(pages.Encoding)
-		hasDictionary, hasOtherValues = hasDictionary || usesDictionary, hasOtherValues || !usesDictionary
-	}
-	writer, _, _ := strings.Cut(p.footer.CreatedBy, " ")
-	return !hasDictionary || !hasOtherValues || slices.Contains([]string{"parquet-mr", "parquet-cpp-arrow", "parquet-rs"}, writer)
+	return column.DictionaryPageOffset == 0 || slices.Contains([]string{"parquet-mr", "parquet-cpp-arrow", "parquet-rs", "DuckDB"}, p.footer.GetWriterName())
 }
 
 func isExcludedByBloomFilter(data []byte, values [][]byte) bool {

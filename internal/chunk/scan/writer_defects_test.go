@@ -137,3 +137,15 @@ pl.DataFrame({"key": range(3), "signed": signed, "unsigned": unsigned}).with_col
 	withoutArrowSchema := strings.Replace(file, "ARROW:schema", "OTHER:schema", 1)
 	requireRows(t, withoutArrowSchema, "signed:0x2c01"+strings.Repeat("00", 14), "key", `{"key":0}`)
 }
+
+// polars up to 1.36 omits a page from its row group's minimum if the page's own is a prefix of that.
+func TestStringMinimumOfPolarsExcludesNoRow(t *testing.T) {
+	type row struct {
+		Key  int64  `parquet:"key"`
+		Name string `parquet:"name"`
+	}
+	file := formattest.EditFooter(t, formattest.EncodeParquet(t, []row{{0, "abc"}, {1, "ab"}, {2, "aba"}}), func(_ []byte, footer *metadata.FileMetaData) {
+		footer.CreatedBy, footer.RowGroups[0].Columns[1].MetaData.Statistics.MinValue = "Polars", []byte("abc")
+	})
+	requireRows(t, file, "name:ab,aba", "key", `{"key":1}`, `{"key":2}`)
+}
