@@ -18,10 +18,16 @@ import (
 
 // startSchedulersElsewhere starts three further schedulers, at new addresses and without marks.
 func (w workspace) startSchedulersElsewhere(dev *devCluster, prepareDisk func(original node) string, flags ...string) (schedulers []node, addresses []string) {
-	var peers []string
-	schedulers = dev.listNodes("scheduler")
-	for index, scheduler := range schedulers {
+	for range dev.listNodes("scheduler") {
 		addresses = append(addresses, portstest.ReserveAddress(w.t))
+	}
+	return w.startSchedulersAt(dev, addresses, prepareDisk, flags...), addresses
+}
+
+func (w workspace) startSchedulersAt(dev *devCluster, addresses []string, prepareDisk func(original node) string, flags ...string) []node {
+	var peers []string
+	schedulers := dev.listNodes("scheduler")
+	for index, scheduler := range schedulers {
 		peers = append(peers, scheduler.Name+"="+addresses[index])
 	}
 	w.environment = []string{"RUNTIME_DIRECTORY=" + w.t.TempDir()}
@@ -32,7 +38,7 @@ func (w workspace) startSchedulersElsewhere(dev *devCluster, prepareDisk func(or
 		w.startNode(scheduler, append([]string{"--listen", addresses[index], "--advertise-address", addresses[index], "--peers", strings.Join(peers, ","),
 			"--metrics-listen", metricsAddress, "--data-dir", directory}, flags...)...)
 	}
-	return schedulers, addresses
+	return schedulers
 }
 
 // redirectClient returns the flag of a client that is like the one at path, but dials addresses.

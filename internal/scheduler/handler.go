@@ -17,6 +17,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/conversion"
 	"github.com/fathom-archive/chunksched/internal/scheduler/dashboard"
 	"github.com/fathom-archive/chunksched/internal/scheduler/nodeserver"
+	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -88,6 +89,8 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux.Handle(api.SchedulerServiceDeclareCopyProcedure, apiHandler)
 	mux.Handle("/healthz", pki.AnnounceClock(monitoringMux))
 	mux.Handle("/readyz", monitoringMux)
+	// This precedes each use of a fallback address, including the calls above.
+	mux.Handle(addresslist.ProbePath, s.announceAddresses(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
 	readyServices := s.requireReady(s.announceAddresses(services))
 	mux.Handle(api.IdentityServiceJoinProcedure, s.acceptOriginEarly(readyServices))

@@ -9,9 +9,7 @@ package addresslist
 import (
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"slices"
-	"strings"
 	"sync"
 )
 
@@ -78,7 +76,8 @@ func (l *List) GetCurrent() []string {
 }
 
 // GetAll returns the current addresses, and then the other configured ones: a
-// scheduler may advertise an address that only its peers can reach.
+// scheduler may advertise an address that only its peers can reach. Another
+// cluster can have such a fallback address by now, which CheckAddress detects.
 func (l *List) GetAll() []string { return l.appendConfigured(l.GetCurrent()) }
 
 // GetShuffled is GetAll with the current addresses in random order.
@@ -115,20 +114,4 @@ func (l *List) Learn(dialedAddress string, announced []string, logger *slog.Logg
 	if err := l.save(Record{Configured: l.configured, Learned: announced}); err != nil {
 		logger.Warn("cannot store the scheduler addresses; they apply until this process ends", "error", err)
 	}
-}
-
-// Transport passes the announcement in each response to List. Its
-// http.Transport must accept only schedulers as servers.
-type Transport struct {
-	*http.Transport
-	List *List
-}
-
-// RoundTrip implements http.RoundTripper. It logs nothing, because clients have no log.
-func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.Transport.RoundTrip(request)
-	if err == nil {
-		t.List.Learn(request.URL.Host, strings.Split(response.Header.Get(Header), ","), slog.New(slog.DiscardHandler))
-	}
-	return response, err
 }

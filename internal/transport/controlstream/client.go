@@ -124,6 +124,10 @@ func (c *Client) dial(ctx context.Context, address string) (*connection, error) 
 	if err != nil {
 		return nil, err
 	}
+	if err := c.addresses.CheckAddress(ctx, clientConn, address); err != nil {
+		_ = clientConn.Close()
+		return nil, err
+	}
 	client := httpserver.NewConnectClient(&http.Client{Transport: clientConn}, address, c.options...)
 	return &connection{
 		ClientConn: clientConn, address: address, socket: socket,

@@ -3,6 +3,7 @@ package controlstream
 import (
 	"context"
 	"net"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -57,4 +59,26 @@ func TestDialOrderEndsWithTheLostAndTheReplacedAddress(t *testing.T) {
 		Addresses: configured, Stored: addresslist.Record{Configured: configured, Learned: []string{"new", "lost", "live"}},
 	})}
 	assert.Equal(t, []string{"lost", "replaced"}, order.getAddresses("lost")[2:])
+}
+
+func TestNodeDialsAFallbackAddressOnlyForItsOwnCluster(t *testing.T) {
+	for announced, isAccepted := range map[string]bool{"a:1,b:1,new:1": true, "x:1,y:1,z:1": false} {
+		t.Run(announced, func(t *testing.T) {
+			f := newFixture(t, 1)
+			fallback := pkitest.Serve(t, f.schedulers[0].PublicServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				writer.Header().Set(addresslist.Header, announced)
+			}))
+			client, configured := f.newClient(), []string{"a:1", "b:1", fallback}
+			client.addresses = addresslist.New(addresslist.Config{
+				Addresses: configured, Stored: addresslist.Record{Configured: configured, Learned: []string{"a:1", "b:1", "new:1"}},
+			})
+			connection, err := client.dial(t.Context(), fallback)
+			if isAccepted {
+				require.NoError(t, err)
+				assert.NoError(t, connection.Close())
+			} else {
+				assert.ErrorContains(t, err, "belongs to the cluster at")
+			}
+		})
+	}
 }

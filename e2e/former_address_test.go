@@ -1,0 +1,110 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
+	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
+)
+
+// copyClient returns the path of a configuration like that of dev, with its own credentials directory.
+func (w workspace) copyClient() string {
+	file, err := clientfile.Read(w.getPath("cluster", "client.yaml"))
+	require.NoError(w.t, err)
+	directory := w.t.TempDir()
+	require.NoError(w.t, os.CopyFS(directory, os.DirFS(file.Credentials)))
+	file.Credentials = directory
+	path := filepath.Join(directory, "copied-client.yaml")
+	require.NoError(w.t, clientfile.Write(path, file))
+	return path
+}
+
+// startCopyAtFormerAddress replaces the first scheduler, and gives its former address to a copy.
+// It returns the flag of the copy's client.
+func (w workspace) startCopyAtFormerAddress(dev *devCluster) string {
+	w.runCommand("backup cluster.backup")
+	copyConfig, replaced := w.copyClient(), dev.getSchedulers()[0]
+	formerAddress, newAddress := getAddress(*replaced), portstest.ReserveAddress(w.t)
+	killNode(w.t, *replaced)
+	require.NoError(w.t, os.RemoveAll(replaced.DataDirectory))
+	w.startNode(replaced, "--listen", newAddress, "--advertise-address", newAddress)
+	w.waitUntilSchedulersRecover()
+	w.putRows(100, 1)
+
+	addresses := []string{formerAddress, portstest.ReserveAddress(w.t), portstest.ReserveAddress(w.t)}
+	for _, scheduler := range w.startSchedulersAt(dev, addresses, func(node) string { return w.t.TempDir() }, "--archive", "file://"+w.t.TempDir()) {
+		waitUntilNodeIsReady(w.t, scheduler)
+	}
+	flag := w.redirectClient(copyConfig, addresses)
+	w.runCommand("restore cluster.backup --as-copy --wait=false %s", flag)
+	return flag
+}
+
+func TestClientDoesNotFollowACopyAtAFormerAddress(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	copyFlag := w.startCopyAtFormerAddress(dev)
+	require.NotEqual(t, w.getClusterID(""), w.getClusterID(copyFlag))
+	for _, scheduler := range dev.getSchedulers() {
+		killNode(t, *scheduler)
+	}
+
+	config, err := client.LoadConfig(w.getPath("cluster", "client.yaml"))
+	require.NoError(t, err)
+	config.RetryTimeout = 2 * time.Second
+	sourceClient, err := client.New(config)
+	require.NoError(t, err)
+	defer sourceClient.Close()
+	_, err = sourceClient.GetStatus(t.Context())
+	assert.ErrorIs(t, err, client.ErrUnavailable)
+	reloaded, err := client.LoadConfig(w.getPath("cluster", "client.yaml"))
+	require.NoError(t, err)
+	assert.Equal(t, config.Schedulers, reloaded.Schedulers)
+}
+
+func TestClientThatMissedAReplacementDoesNotFollowACopy(t *testing.T) {
+	testenv.ExpectFailure(t, "the idle client has reached the copy")
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	idleConfig := w.copyClient()
+	w.getClusterID(w.startCopyAtFormerAddress(dev))
+	for _, scheduler := range dev.getSchedulers() {
+		killNode(t, *scheduler)
+	}
+	_, _, err := w.tryCommand("dataset list --config %s", idleConfig)
+	assert.Error(t, err, "the idle client has reached the copy")
+}
+
+func TestFallbackAddressAnswersBeforeItsSchedulerIsReady(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	path, schedulers := w.copyClient(), dev.getSchedulers()
+	file, err := clientfile.Read(path)
+	require.NoError(t, err)
+	learned := []string{portstest.ReserveAddress(t), getAddress(*schedulers[1]), getAddress(*schedulers[2])}
+	record, err := json.Marshal(addresslist.Record{Configured: file.Schedulers, Learned: learned})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(file.Credentials, "schedulers.json"), record, 0o600))
+	for _, scheduler := range schedulers {
+		killNode(t, *scheduler)
+	}
+	w.startNode(schedulers[0], "--data-dir", t.TempDir(), "--advertise-address", learned[0])
+	waitUntilNotReady(t, *schedulers[0], "")
+
+	administrator, err := client.Open(path)
+	require.NoError(t, err)
+	defer administrator.Close()
+	response, err := administrator.ListSchedulers(t.Context())
+	require.NoError(t, err)
+	assert.Len(t, response.Schedulers, 3)
+}
