@@ -16,7 +16,7 @@ Each scheduler announces what the three last advertised: on every stream when it
 | only from an address that it lists | needs no setting, but bypasses one proxy in a list of otherwise direct addresses |
 | **that, and an override must first equal an announcement** | chosen. The one case left is a token that itself mixes proxies and direct addresses |
 
-Configured addresses stay as the last resort, because a scheduler may advertise an address that only its peers can reach. `chunksched dashboard` reads the stored list at its start and does not learn.
+Configured addresses stay as the last resort, because a scheduler may advertise an address that only its peers can reach. They are [probed first](bugs/client-follows-copy-at-former-address.md). `chunksched dashboard` reads the stored list at its start and does not learn.
 
 ## Dialing
 
