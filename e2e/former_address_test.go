@@ -85,26 +85,47 @@ func TestClientThatMissedAReplacementDoesNotFollowACopy(t *testing.T) {
 	assert.Error(t, err, "the idle client has reached the copy")
 }
 
+// openClientOfFallback returns a client whose only current address is learnedAddress, and whose fallback is the first scheduler.
+func (w workspace) openClientOfFallback(dev *devCluster, learnedAddress string) *client.Client {
+	path := w.copyClient()
+	file, err := clientfile.Read(path)
+	require.NoError(w.t, err)
+	file.Schedulers = []string{getAddress(*dev.getSchedulers()[0])}
+	require.NoError(w.t, clientfile.Write(path, file))
+	record, err := json.Marshal(addresslist.Record{Configured: file.Schedulers, Learned: []string{learnedAddress}})
+	require.NoError(w.t, err)
+	require.NoError(w.t, os.WriteFile(filepath.Join(file.Credentials, "schedulers.json"), record, 0o600))
+	administrator, err := client.Open(path)
+	require.NoError(w.t, err)
+	w.t.Cleanup(administrator.Close)
+	return administrator
+}
+
 func TestFallbackAddressAnswersBeforeItsSchedulerIsReady(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
-	path, schedulers := w.copyClient(), dev.getSchedulers()
-	file, err := clientfile.Read(path)
-	require.NoError(t, err)
-	learned := []string{portstest.ReserveAddress(t), getAddress(*schedulers[1]), getAddress(*schedulers[2])}
-	record, err := json.Marshal(addresslist.Record{Configured: file.Schedulers, Learned: learned})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(file.Credentials, "schedulers.json"), record, 0o600))
+	schedulers, unreachableAddress := dev.getSchedulers(), portstest.ReserveAddress(t)
 	for _, scheduler := range schedulers {
 		killNode(t, *scheduler)
 	}
-	w.startNode(schedulers[0], "--data-dir", t.TempDir(), "--advertise-address", learned[0])
+	w.startNode(schedulers[0], "--data-dir", t.TempDir(), "--advertise-address", unreachableAddress)
 	waitUntilNotReady(t, *schedulers[0], "")
 
-	administrator, err := client.Open(path)
-	require.NoError(t, err)
-	defer administrator.Close()
-	response, err := administrator.ListSchedulers(t.Context())
+	response, err := w.openClientOfFallback(dev, unreachableAddress).ListSchedulers(t.Context())
 	require.NoError(t, err)
 	assert.Len(t, response.Schedulers, 3)
+}
+
+func TestFallbackAddressOfAReleasedSchedulerAnswers(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.withRelease("14252be6").startWithRows(1, 1, "heartbeat_interval=500ms")
+	stopped := dev.getSchedulers()[1]
+	killNode(t, *stopped)
+	waitUntil(t, "another scheduler leads", func() bool {
+		_, _, err := w.tryCommand("dataset list")
+		return err == nil
+	})
+
+	_, err := w.openClientOfFallback(dev, getAddress(*stopped)).GetStatus(t.Context())
+	assert.NoError(t, err)
 }
