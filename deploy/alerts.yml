@@ -8,7 +8,8 @@ groups:
       - alert: ChunkschedChunksUnavailable
         expr: >-
           (max by (job) (chunksched_unavailable_chunks)
-          or max by (job) (last_over_time(chunksched_unavailable_chunks[10m]))) > 0
+          or (max by (job) (last_over_time(chunksched_unavailable_chunks[10m]))
+          unless max by (job) (chunksched_archive_lag_seconds) > 10)) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -192,6 +192,17 @@ tests:
           - {labels: '{job="b"}', value: 1}
           - {labels: '{job="c"}', value: 1}
 
+  - name: an earlier count of unavailable chunks is dropped once their availability is unknown
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_archive_lag_seconds{job="restarted"}', values: 30+60x30}
+      - {series: 'chunksched_unavailable_chunks{job="restarted"}', values: 1x2 stale}
+    promql_expr_test:
+      - expr: sum by (alertname) (ALERTS{alertname=~"ChunkschedChunk.*",alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="ChunkschedChunkAvailabilityUnknown"}', value: 1}
+
   - name: the count of unavailable chunks is omitted
     interval: 1m
     input_series:

@@ -12,6 +12,8 @@ A restarted worker sends no inventory before its registration, so the leader can
 
 **Cost.** If the restarted workers have really lost their copies, `ChunkschedChunksUnavailable` no longer fires. `ChunkschedChunkAvailabilityUnknown` fires in both cases, as the former did. The replica counts of `chunk list` and `chunk explain` still omit the unknown copies.
 
+An independent tester (a model) saw both fire after a reboot of 20 s, because the former kept the last count for ten minutes. It now drops that count while the latter's condition holds.
+
 **Failed attempts.** Gateways' failed test reads were to show lost copies. That passed on the core's harness, but on real processes no verdict came: a gateway tests only after a heartbeat, and a fenced leader sends none. Their unserved versions include only replaced ones.
 
 **Tests.** `TestNewFencedLeaderKeepsReportingUnavailableChunks`, `TestFencedLeaderCountsTheCopiesOfRebootedWorkers`, `TestFencedLeaderReportsAnOutageOfRebootedWorkers`, and `deploy/alerts_test.yml`.

@@ -10,7 +10,7 @@
 
 **Failed attempts.** At first, the origin's footer decided if no holder had answered within 3 s, so a low `--upload-limit` brought the loss back. With the verification, but no limit on the holders' time, a footer of 100 kB at 2 kB/s kept the change pending for over two minutes.
 
-**Cost.** A worker uploads about 64 KiB for each replaced Parquet or ZIP chunk. If the holders fail, or need over 3 s plus 1 s for each 10 MB of the chunk, the leader reads the whole object, eight at a time, and again in each repeated check. A chunk without a responsive holder needs `--allow-shrink` if its object is overwritten, or arrives at under an eighth of 1 MB/s. With 1 MB/s for each read, an independent tester (a model) saw a valid import of eight chunks fail on an origin of 1.5 MB/s (`TestVerificationOutlastsItsShareOfASlowOrigin`). A dry run still trusts the origin, so it can pass a correction that then fails.
+**Cost.** A worker uploads about 64 KiB for each replaced Parquet or ZIP chunk. If the holders fail, or need over 3 s plus 1 s for each 10 MB of the chunk, the leader reads the whole object, eight at a time, and again in each repeated check. A chunk without a responsive holder needs `--allow-shrink` if its object is overwritten, or arrives at under an eighth of 1 MB/s. With 1 MB/s for each read, an independent tester (a model) saw a valid import of eight chunks fail on an origin of 1.5 MB/s (`TestVerificationOutlastsItsShareOfASlowOrigin`). It still failed there in one of four runs, with its remedy, because the workers' repairs took most of that origin. A timeout only for stalls would let a trickling origin hold the change without limit. A dry run still trusts the origin, so it can pass a correction that then fails.
 
 **Tests.** `TestOverwrittenObjectOfEqualSizeDoesNotLetACorrectionLoseRows`, `TestOverwrittenObjectDoesNotLetACorrectionLoseRowsIfItsHoldersAreSlow`, `TestOverwrittenObjectDoesNotLetACorrectionLoseRowsWithoutAHolder`, `TestReplacedRowsAreCountedInAnIntactObjectIfItsHoldersAreSlow`, `TestFooterInTheOriginCountsOnlyIfItHasThePublishedBytes`, `TestVerificationOfATricklingObjectTimesOut`.
 

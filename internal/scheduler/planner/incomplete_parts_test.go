@@ -11,9 +11,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
-// runRepairBesideIncompleteParts loses every whole copy of a joined chunk, and every copy of its first part.
+// runRepairBesideParts loses every whole copy of a joined chunk, and with losesPart every copy of its first part.
 // The origin works. The holders of the other parts get holderCapacity, and no other worker has space for the chunk.
-func runRepairBesideIncompleteParts(t *testing.T, holderCapacity int64) (*harness, placement.Version) {
+func runRepairBesideParts(t *testing.T, holderCapacity int64, losesPart bool) (*harness, placement.Version) {
 	h := newHarness(t)
 	h.SetSetting("pause_rebalance", "true")
 	workers := h.addCurrentWorkers(60, "", 10*chunkSize, 100)
@@ -22,11 +22,16 @@ func runRepairBesideIncompleteParts(t *testing.T, holderCapacity int64) (*harnes
 	parts := slices.Clone(version.Parts())
 	require.NotEmpty(t, parts)
 	h.runUntilJoined(version)
-	for _, worker := range slices.Concat(listWorkers(version, placement.Listed), listWorkers(parts[0], placement.Retired)) {
+	lostWorkers := listWorkers(version, placement.Listed)
+	if losesPart {
+		lostWorkers = append(lostWorkers, listWorkers(parts[0], placement.Retired)...)
+	}
+	for _, worker := range lostWorkers {
 		if worker.Liveness() != placement.Dead {
 			h.SetLiveness(worker, placement.Dead)
 		}
 	}
+	require.Equal(t, losesPart, slices.ContainsFunc(parts, func(part placement.Version) bool { return part.CountEligible(placement.Retired) == 0 }))
 	holderCount := 0
 	for _, worker := range workers {
 		if worker.Liveness() == placement.Dead {
@@ -49,13 +54,22 @@ func runRepairBesideIncompleteParts(t *testing.T, holderCapacity int64) (*harnes
 // See journal/bugs/outage-deletes-only-parts.md.
 func TestIncompletePartsAreDeletedOnFullDisks(t *testing.T) {
 	testenv.ExpectFailure(t, "incomplete parts occupy the space of the repair")
-	h, version := runRepairBesideIncompleteParts(t, chunkSize)
+	h, version := runRepairBesideParts(t, chunkSize, true)
 	assert.Zero(t, h.PartCharges(), "incomplete parts occupy the space of the repair")
 	assert.Equal(t, version.Floor(), version.CountEligible(placement.Listed), "incomplete parts occupy the space of the repair")
 }
 
+func TestCompletePartsAreDeletedOnFullDisks(t *testing.T) {
+	testenv.ExpectFailure(t, "complete parts occupy the space of the repair")
+	h, version := runRepairBesideParts(t, chunkSize, false)
+	assert.Zero(t, h.PartCharges(), "complete parts occupy the space of the repair")
+	assert.Equal(t, version.Floor(), version.CountEligible(placement.Listed), "complete parts occupy the space of the repair")
+}
+
 func TestIncompletePartsAreDeletedAfterTheRepair(t *testing.T) {
-	h, version := runRepairBesideIncompleteParts(t, 2*chunkSize)
-	assert.Zero(t, h.PartCharges())
-	assert.Equal(t, version.Floor(), version.CountEligible(placement.Listed))
+	for _, losesPart := range []bool{false, true} {
+		h, version := runRepairBesideParts(t, 2*chunkSize, losesPart)
+		assert.Zero(t, h.PartCharges())
+		assert.Equal(t, version.Floor(), version.CountEligible(placement.Listed))
+	}
 }
