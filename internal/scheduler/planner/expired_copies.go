@@ -53,6 +53,16 @@ func (c *Collector) trackExpiredCopies(version placement.Version, first uint64) 
 	}
 }
 
+// mayBeRead reports whether a query may need a copy of version that has just been recorded.
+// Snapshots route a replaced version to every retired copy.
+func (c *Collector) mayBeRead(version placement.Version, step *Step) bool {
+	if version.Dataset().IsZero() {
+		// Its ReplacedAt is unknown, and at most HistoryStart.
+		return step.OldestReadable != 0 && step.OldestReadable < c.state.HistoryStart()
+	}
+	return isRetainedVersion(version, step.ExpiredNumber) || c.isNeededPart(version, step.ExpiredNumber) || c.isInUse(version, step)
+}
+
 // PlanExpiredCopies takes an empty step. If it returns true, it has added drops and raised
 // step.ExpiredNumber above what holds for other copies, so the step must get no further operation.
 func (c *Collector) PlanExpiredCopies(step *Step) bool {
@@ -69,8 +79,7 @@ func (c *Collector) PlanExpiredCopies(step *Step) bool {
 		if replica.IsZero() || entry.since <= step.ExpiredNumber {
 			return true
 		}
-		// Snapshots route a replaced version to every retired copy, including one that has just been recorded.
-		if !step.IsFull() && !isRetainedVersion(entry.version, step.ExpiredNumber) && !c.isNeededPart(entry.version, step.ExpiredNumber) && c.state.CanDrop(entry.version, replica, number) {
+		if !step.IsFull() && !c.mayBeRead(entry.version, step) && c.state.CanDrop(entry.version, replica, number) {
 			step.Add(&pb.Operation{Kind: placement.OpDrop, Version: entry.version.ID(), Worker: entry.worker.ID(), Incarnation: entry.worker.Incarnation()})
 		}
 		return false

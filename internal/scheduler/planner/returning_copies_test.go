@@ -10,7 +10,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 )
 
-func TestReturningWorkerKeepsACopyWhileItsReplacedVersionIsRetained(t *testing.T) {
+// newReturnedCopy returns a replaced version whose only alive holder has completed the retention of its copy while it was dead.
+func newReturnedCopy(t *testing.T) (*harness, placement.Version, placement.Worker) {
 	h := newHarness(t)
 	workers := h.AddWorkers(7, 10*chunkSize)
 	version, leaving := h.AddVisible(0, 10, chunkSize, workers[:3]...), workers[0]
@@ -23,6 +24,11 @@ func TestReturningWorkerKeepsACopyWhileItsReplacedVersionIsRetained(t *testing.T
 	h.setLivenesses(holders, placement.Suspect)
 	h.runCycles(15)
 	h.returnWithCopy(leaving, version.ID())
+	return h, version, leaving
+}
+
+func TestReturningWorkerKeepsACopyWhileItsReplacedVersionIsRetained(t *testing.T) {
+	h, version, leaving := newReturnedCopy(t)
 	h.dropExpiredCopies()
 	require.Greater(t, version.ReplacedAt(), h.ExpiredNumber)
 	require.Equal(t, placement.Retired, placementtest.GetReplicaState(version, leaving))
@@ -30,4 +36,32 @@ func TestReturningWorkerKeepsACopyWhileItsReplacedVersionIsRetained(t *testing.T
 	h.runUntil(40, func() bool { return version.ReplacedAt() <= h.ExpiredNumber })
 	h.dropExpiredCopies()
 	assert.Equal(t, placement.Dropping, placementtest.GetReplicaState(version, leaving))
+}
+
+func (h *harness) requireDropOnlyAfterTheQuery(version placement.Version, worker placement.Worker) {
+	h.dropExpiredCopies()
+	require.Equal(h.t, placement.Retired, placementtest.GetReplicaState(version, worker), "the copy was deleted under a query")
+	h.oldestReadable = h.Number()
+	h.dropExpiredCopies()
+	require.Equal(h.t, placement.Dropping, placementtest.GetReplicaState(version, worker))
+}
+
+func TestReturningWorkerKeepsAnExpiredCopyUnderAQuery(t *testing.T) {
+	h, version, leaving := newReturnedCopy(t)
+	h.oldestReadable = version.ReplacedAt() - 1
+	h.runUntil(40, func() bool { return version.ReplacedAt() <= h.ExpiredNumber })
+	h.requireDropOnlyAfterTheQuery(version, leaving)
+}
+
+// A gateway can still read from workers that are dead to the schedulers.
+func TestReturningWorkerKeepsACopyOutsideTheCatalogUnderAQuery(t *testing.T) {
+	h := newHarness(t)
+	holders := h.AddWorkers(7, 10*chunkSize)[:3]
+	version := h.AddVisible(0, 10, chunkSize, holders...)
+	h.runUntilVisible(20, h.Put(h.NewChunk(0, 10, chunkSize)))
+	versionID := version.ID()
+	h.oldestReadable = version.ReplacedAt() - 1
+	h.setLivenesses(holders, placement.Dead)
+	h.runUntil(100, func() bool { return h.Version(versionID).IsZero() })
+	h.requireDropOnlyAfterTheQuery(h.returnWithCopy(holders[0], versionID), holders[0])
 }
