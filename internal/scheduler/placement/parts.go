@@ -128,9 +128,12 @@ func (s *State) discardParts(change Change, matches func(Version) bool) {
 	}
 }
 
-// IsJoinAwaiting reports whether the worker counts for the version's join: it is not dead, and can get a copy or has one, whole or of a part.
+// IsJoinAwaiting reports whether the worker counts for the version's join: it is not dead, and can get a copy or has an unretired one, whole or of a part.
 func (v Version) IsJoinAwaiting(worker Worker) bool {
-	isHeld := func(part Version) bool { return !part.FindReplica(worker).IsZero() }
+	isHeld := func(part Version) bool {
+		replica := part.FindReplica(worker)
+		return !replica.IsZero() && slices.Contains([]pb.ReplicaState{Assigned, Confirmed, Listed}, replica.State())
+	}
 	return worker.liveness != Dead && (!worker.draining || isHeld(v) || slices.ContainsFunc(v.Parts(), isHeld))
 }
 

@@ -263,8 +263,12 @@ func (s *selector) canBuildLocally(r *request, source placement.LocalSource) boo
 	// The worker stores the patch until it has built the copy.
 	hasSpace := holder.GetFreeBytes() >= worker.GetCharge(r.version)+source.TransferSize && s.canOperatorSpareSpace(r, worker.Operator()) ||
 		slices.Contains(s.State.ListContentHolders(r.version), worker)
-	isWorking := worker.IsEligible() && holder.IsHeard && !s.fleet.Overdue[worker] && !holder.Health.HasDiskFault()
-	return isWorking && (!worker.IsDraining() || r.acceptsDraining) && hasSpace && r.allowsWorker(holder)
+	return s.isWorking(holder) && (!worker.IsDraining() || r.acceptsDraining) && hasSpace && r.allowsWorker(holder)
+}
+
+// isWorking reports whether the worker can complete a copy, even if it is draining or lagging.
+func (s *selector) isWorking(candidate *fleet.Node) bool {
+	return candidate.Worker.IsEligible() && candidate.IsHeard && !s.fleet.Overdue[candidate.Worker] && !candidate.Health.HasDiskFault()
 }
 
 // drawOffer returns the offer of a pseudorandom destination whose operator has not

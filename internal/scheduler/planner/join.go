@@ -51,6 +51,31 @@ func (t *taskTable) isAwaitedJoin(version placement.Version) bool {
 	return t.State.HasEngines() && t.IsBuiltFromParts(version)
 }
 
+// findDrainingJoinOffer serves an awaited join that no usable worker can take, while its whole copies lack the two operators
+// of an engine query. It selects a draining worker with an unretired part, whose drain already waits for this chunk.
+func (s *selector) findDrainingJoinOffer(r *request, c *replicaSummary) (selected fleet.Offer) {
+	operators := listOperators(c.holders, c.drainingHolders, c.incoming)
+	if len(operators) >= min(2, r.version.Floor()) {
+		return selected
+	}
+	getScore := func(offer *fleet.Offer) []float64 {
+		return []float64{float64(slices.Index(r.failedOn, offer.Node.Worker)), offer.GetFinishTime()}
+	}
+	for _, part := range r.version.Parts() {
+		for replica := range part.Replicas() {
+			worker, candidate := replica.Worker(), s.fleet.GetNode(replica.Worker())
+			isServing := replica.State() == placement.Confirmed || replica.State() == placement.Listed
+			if !isServing || !worker.IsDraining() || !s.isWorking(candidate) || candidate.IsLagging || slices.Contains(operators, worker.Operator()) || !r.allows(candidate) {
+				continue
+			}
+			if offer := s.fleet.Model.QuoteVersion(r.reason, candidate, r.version); selected.Node == nil || slices.Compare(getScore(&offer), getScore(&selected)) < 0 {
+				selected = offer
+			}
+		}
+	}
+	return selected
+}
+
 // enqueueJoins lets the commit that publishes a change also assign the whole copies that engine
 // queries then wait for. Otherwise an outage of the schedulers before their next commit would hold those queries.
 func (t *changeTracker) enqueueJoins(change placement.Change) {

@@ -32,6 +32,10 @@ func (d *dispatcher) placeReplica(task *task, c *replicaSummary, r *request) dem
 	if isFeasible && d.selector.isStalledRepair(r, &selected) {
 		selected = d.selector.findIdleOffer(*r, selected)
 	}
+	if !isFeasible && d.tasks.isAwaitedJoin(task.version) {
+		selected = d.selector.findDrainingJoinOffer(r, c)
+		isFeasible = selected.Node != nil
+	}
 	switch {
 	case r.isSpare && !isFeasible:
 		task.isSpareRefused = true
