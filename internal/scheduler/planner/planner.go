@@ -184,17 +184,19 @@ func (p *Planner) ObserveReads(report *pb.GatewayReport, now time.Duration) {
 	}
 }
 
-// SaveTimers adds the running penalties of workers to timers.
+// SaveTimers adds the running penalties and preemptions of workers to timers.
 func (p *Planner) SaveTimers(timers *pb.LeaderTimers, now time.Duration) {
 	p.fleet.SavePenalties(timers, now)
+	p.fleet.SavePreemptions(timers)
 }
 
 // ResumeTimers takes what the previous leader's SaveTimers committed. It precedes the first Plan.
 func (p *Planner) ResumeTimers(timers *pb.LeaderTimers) {
-	if len(timers.GetPenalties()) > 0 {
+	if len(timers.GetPenalties())+len(timers.GetPreemptions()) > 0 {
 		// A penalty depends on the cost model, and SaveTimers on the index of members.
 		p.fleet.Refresh(p.changes.getPendingWork())
 		p.fleet.ResumePenalties(timers)
+		p.fleet.ResumePreemptions(timers)
 	}
 }
 

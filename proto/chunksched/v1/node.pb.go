@@ -4088,7 +4088,8 @@ type LeaderTimers struct {
 	// The lowest oldest_readable of the gateways in contact.
 	OldestReadable uint64 `protobuf:"varint,522,opt,name=oldest_readable,json=oldestReadable,proto3" json:"oldest_readable,omitempty"`
 	// For each worker whose archived sequence has shown a rollback, the last number before the recovery that lacked it.
-	RollbackClaims map[string]uint64 `protobuf:"bytes,610,rep,name=rollback_claims,json=rollbackClaims,proto3" json:"rollback_claims,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RollbackClaims map[string]uint64   `protobuf:"bytes,610,rep,name=rollback_claims,json=rollbackClaims,proto3" json:"rollback_claims,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Preemptions    []*WorkerPreemption `protobuf:"bytes,620,rep,name=preemptions,proto3" json:"preemptions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4200,6 +4201,75 @@ func (x *LeaderTimers) GetRollbackClaims() map[string]uint64 {
 	return nil
 }
 
+func (x *LeaderTimers) GetPreemptions() []*WorkerPreemption {
+	if x != nil {
+		return x.Preemptions
+	}
+	return nil
+}
+
+// WorkerPreemption is the duration of the downloads of one reason that a worker has been
+// assigned ahead of its downloads of lower priorities, since it last completed one of those.
+type WorkerPreemption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Reason        Reason                 `protobuf:"varint,2,opt,name=reason,proto3,enum=chunksched.v1.Reason" json:"reason,omitempty"`
+	Seconds       float64                `protobuf:"fixed64,3,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerPreemption) Reset() {
+	*x = WorkerPreemption{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerPreemption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerPreemption) ProtoMessage() {}
+
+func (x *WorkerPreemption) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerPreemption.ProtoReflect.Descriptor instead.
+func (*WorkerPreemption) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *WorkerPreemption) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *WorkerPreemption) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *WorkerPreemption) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // WorkerPenalty describes a worker whose last download failed or stalled.
 type WorkerPenalty struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4216,7 +4286,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4298,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4311,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -4283,7 +4353,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4365,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4378,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -4333,7 +4403,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4415,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4428,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 type ProbeOriginRequest struct {
@@ -4373,7 +4443,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4455,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4468,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -4423,7 +4493,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4505,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4518,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 // The fields are those of the leader's own check.
@@ -4464,7 +4534,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4476,7 +4546,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4489,7 +4559,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -4529,7 +4599,7 @@ type CountRowsRequest struct {
 
 func (x *CountRowsRequest) Reset() {
 	*x = CountRowsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4611,7 @@ func (x *CountRowsRequest) String() string {
 func (*CountRowsRequest) ProtoMessage() {}
 
 func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4624,7 @@ func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsRequest.ProtoReflect.Descriptor instead.
 func (*CountRowsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CountRowsRequest) GetObject() *ChunkSpec {
@@ -4574,7 +4644,7 @@ type CountRowsResponse struct {
 
 func (x *CountRowsResponse) Reset() {
 	*x = CountRowsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4656,7 @@ func (x *CountRowsResponse) String() string {
 func (*CountRowsResponse) ProtoMessage() {}
 
 func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4669,7 @@ func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsResponse.ProtoReflect.Descriptor instead.
 func (*CountRowsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CountRowsResponse) GetCounts() map[string]int64 {
@@ -4621,7 +4691,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4633,7 +4703,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4646,7 +4716,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -4680,7 +4750,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4762,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4775,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -4731,7 +4801,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +4813,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +4826,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -4802,7 +4872,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4814,7 +4884,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4827,7 +4897,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -5182,7 +5252,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rfooters_valid\x18\x16 \x01(\bR\ffootersValid\x12*\n" +
 	"\x11json_tables_valid\x18\x17 \x01(\bR\x0fjsonTablesValid\x12!\n" +
 	"\fsha256_valid\x18\x18 \x01(\bR\vsha256ValidJ\x04\b\n" +
-	"\x10\v\"\xeb\a\n" +
+	"\x10\v\"\xaf\b\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -5196,7 +5266,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x16silent_oldest_readable\x18\x88\x04 \x01(\x04R\x14silentOldestReadable\x129\n" +
 	"\x18silent_read_milliseconds\x18\x89\x04 \x01(\x03R\x16silentReadMilliseconds\x12(\n" +
 	"\x0foldest_readable\x18\x8a\x04 \x01(\x04R\x0eoldestReadable\x12Y\n" +
-	"\x0frollback_claims\x18\xe2\x04 \x03(\v2/.chunksched.v1.LeaderTimers.RollbackClaimsEntryR\x0erollbackClaims\x1aL\n" +
+	"\x0frollback_claims\x18\xe2\x04 \x03(\v2/.chunksched.v1.LeaderTimers.RollbackClaimsEntryR\x0erollbackClaims\x12B\n" +
+	"\vpreemptions\x18\xec\x04 \x03(\v2\x1f.chunksched.v1.WorkerPreemptionR\vpreemptions\x1aL\n" +
 	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
@@ -5205,7 +5276,11 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
 	"\x13RollbackClaimsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\b\x10\t\"s\n" +
+	"\x10WorkerPreemption\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12-\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x18\n" +
+	"\aseconds\x18\x03 \x01(\x01R\aseconds\"\xaf\x01\n" +
 	"\rWorkerPenalty\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x125\n" +
 	"\x16remaining_milliseconds\x18\x02 \x01(\x12R\x15remainingMilliseconds\x12%\n" +
@@ -5285,7 +5360,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -5331,48 +5406,49 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*ReportBatch)(nil),             // 41: chunksched.v1.ReportBatch
 	(*ObjectReport)(nil),            // 42: chunksched.v1.ObjectReport
 	(*LeaderTimers)(nil),            // 43: chunksched.v1.LeaderTimers
-	(*WorkerPenalty)(nil),           // 44: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                 // 45: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 46: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 47: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 48: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 49: chunksched.v1.HashObjectRequest
-	(*CountRowsRequest)(nil),        // 50: chunksched.v1.CountRowsRequest
-	(*CountRowsResponse)(nil),       // 51: chunksched.v1.CountRowsResponse
-	(*HashRangeRequest)(nil),        // 52: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),       // 53: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),    // 54: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 55: chunksched.v1.InspectWorkerResponse
-	nil,                             // 56: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 57: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	nil,                             // 58: chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	nil,                             // 59: chunksched.v1.CountRowsResponse.CountsEntry
-	(*Settings)(nil),                // 60: chunksched.v1.Settings
-	(*WorkerContact)(nil),           // 61: chunksched.v1.WorkerContact
-	(*RelayList)(nil),               // 62: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),            // 63: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 64: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 65: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 66: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 67: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 68: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 69: google.protobuf.Duration
-	(*Dataset)(nil),                 // 70: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 71: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 72: chunksched.v1.Liveness
-	(*Relay)(nil),                   // 73: chunksched.v1.Relay
-	(ObjectState)(0),                // 74: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 75: chunksched.v1.AcceptSchema
+	(*WorkerPreemption)(nil),        // 44: chunksched.v1.WorkerPreemption
+	(*WorkerPenalty)(nil),           // 45: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                 // 46: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 47: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 48: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 49: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 50: chunksched.v1.HashObjectRequest
+	(*CountRowsRequest)(nil),        // 51: chunksched.v1.CountRowsRequest
+	(*CountRowsResponse)(nil),       // 52: chunksched.v1.CountRowsResponse
+	(*HashRangeRequest)(nil),        // 53: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),       // 54: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),    // 55: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 56: chunksched.v1.InspectWorkerResponse
+	nil,                             // 57: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 58: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	nil,                             // 59: chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	nil,                             // 60: chunksched.v1.CountRowsResponse.CountsEntry
+	(*Settings)(nil),                // 61: chunksched.v1.Settings
+	(*WorkerContact)(nil),           // 62: chunksched.v1.WorkerContact
+	(*RelayList)(nil),               // 63: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),            // 64: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 65: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 66: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 67: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 68: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 69: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 70: google.protobuf.Duration
+	(*Dataset)(nil),                 // 71: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 72: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 73: chunksched.v1.Liveness
+	(*Relay)(nil),                   // 74: chunksched.v1.Relay
+	(ObjectState)(0),                // 75: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 76: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	4,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
 	3,  // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	60, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	61, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	61, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	62, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
 	6,  // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
 	3,  // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
 	9,  // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	62, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	63, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
 	9,  // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,  // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	18, // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
@@ -5382,18 +5458,18 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	13, // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	7,  // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	15, // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	63, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	60, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	64, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	64, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	61, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	65, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	16, // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	65, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	66, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	66, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	67, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
 	39, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	24, // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	17, // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
 	39, // 26: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
 	3,  // 27: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	67, // 28: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	68, // 28: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	20, // 29: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	21, // 30: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	22, // 31: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
@@ -5401,7 +5477,7 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	10, // 33: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
 	0,  // 34: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 35: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	68, // 36: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	69, // 36: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
 	39, // 37: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	27, // 38: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	16, // 39: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
@@ -5418,64 +5494,66 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	31, // 50: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
 	33, // 51: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
 	36, // 52: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	69, // 53: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	70, // 53: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	19, // 54: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	19, // 55: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	19, // 56: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
 	19, // 57: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	60, // 58: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	70, // 59: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	61, // 58: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	71, // 59: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
 	39, // 60: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
 	40, // 61: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	38, // 62: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	71, // 63: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	72, // 64: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	73, // 65: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	71, // 66: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	45, // 67: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	72, // 63: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	73, // 64: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	74, // 65: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	72, // 66: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	46, // 67: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
 	18, // 68: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
 	35, // 69: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
 	42, // 70: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	74, // 71: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	71, // 72: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	75, // 73: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	56, // 74: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	57, // 75: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	44, // 76: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	58, // 77: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	65, // 78: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	65, // 79: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	65, // 80: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	59, // 81: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	65, // 82: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27, // 83: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	73, // 84: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	73, // 85: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11, // 86: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28, // 87: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23, // 88: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25, // 89: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	41, // 90: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	47, // 91: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	49, // 92: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	50, // 93: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	52, // 94: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	54, // 95: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12, // 96: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29, // 97: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24, // 98: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26, // 99: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	46, // 100: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	48, // 101: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	42, // 102: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	51, // 103: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	53, // 104: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	55, // 105: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	96, // [96:106] is the sub-list for method output_type
-	86, // [86:96] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	75, // 71: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	72, // 72: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	76, // 73: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	57, // 74: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	58, // 75: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	45, // 76: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	59, // 77: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	44, // 78: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
+	67, // 79: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
+	66, // 80: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	66, // 81: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	66, // 82: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	60, // 83: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	66, // 84: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27, // 85: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	74, // 86: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	74, // 87: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11, // 88: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28, // 89: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23, // 90: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25, // 91: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	41, // 92: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	48, // 93: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	50, // 94: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	51, // 95: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	53, // 96: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	55, // 97: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12, // 98: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29, // 99: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24, // 100: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26, // 101: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	47, // 102: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	49, // 103: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	42, // 104: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	52, // 105: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	54, // 106: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	56, // 107: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	98, // [98:108] is the sub-list for method output_type
+	88, // [88:98] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -5512,14 +5590,14 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_RetiredReplicas)(nil),
 	}
 	file_chunksched_v1_node_proto_msgTypes[35].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[45].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
