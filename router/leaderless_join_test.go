@@ -39,3 +39,17 @@ func TestEngineQueryNeedsNoLeaderAfterAPublicationWithoutJoiners(t *testing.T) {
 	testenv.ExpectFailure(t, "(?s)deadline exceeded.*the query needs a leader")
 	requireAnswerWithoutLeader(t)
 }
+
+// The router gets neither a heartbeat nor the deletion that has cancelled the join. It must answer, or let the client retry on another gateway.
+func TestCutOffGatewayDoesNotWaitForACancelledJoin(t *testing.T) {
+	testenv.ExpectFailure(t, "the query waits for a cancelled join")
+	r := startRouter(t, map[string]string{"heartbeat_interval": "100ms", "repair_delay": "1s"}, router.Config{})
+	r.cluster.PutChunkInParts(partsStart, 13000, partsEnd)
+	startJoin(r, func(int) fakecluster.Fault { return fakecluster.Fault{} })
+	query, _ := r.pinNewest()
+	r.cluster.Silent.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := readWholeAnswer(query.OpenEngine(ctx, query.Snapshot().Lookup(fakecluster.Dataset, partsStart), partsStart, partsEnd, router.EngineRequest{}))
+	require.NotErrorIs(t, err, context.DeadlineExceeded, "the query waits for a cancelled join")
+}

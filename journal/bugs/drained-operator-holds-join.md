@@ -6,6 +6,6 @@
 
 **Cause.** The join waited for every operator with a worker that is not dead, although a draining worker gets no copy.
 
-**Fix.** A draining worker counts only while it has a record of the chunk or of a part. The join thus retires no part of an operator that lacks a whole copy. The rule belongs to command version 5.
+**Fix.** A draining worker counts only while it has an unretired record of the chunk or of a part. The join thus retires no part of an operator that lacks a whole copy. The rule belongs to command version 5.
 
 **Test.** `TestJoinEndsOnceTheOtherOperatorsAreDrained`.

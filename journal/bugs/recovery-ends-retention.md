@@ -21,3 +21,5 @@
 - So do the copies of versions that had expired before the recovery, such as those that a worker reports late.
 
 **Tests.** `TestRepeatedRecoveriesPostponeNoExpiry`, `TestRepeatedRecoveriesDropAReplacedCopyAfterOneRetention`, `TestRecoveryRetainsALateCopyThatIsReadOrOfALostHistory`. `TestRepeatedRecoveriesPostponeNoDeletionOfALateCopy` and `TestRepeatedRecoveriesPostponeNoDeletionOfASurplusCopy` are expected to fail.
+
+**Retired parts**, found by an independent tester (a model) of the core, stay in the same way. Each recovery lists the whole copies anew, and parts stay until a whole copy has been listed for a retention. A recovery cannot tell when a copy was first listed, so an earlier deletion could take a gateway's only route. `TestRepeatedRecoveriesPostponeNoDeletionOfRetiredParts` is expected to fail, and `TestRetiredPartsAreDeletedAfterOneRecovery` is its control.
