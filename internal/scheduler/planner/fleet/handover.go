@@ -65,7 +65,7 @@ func (f *Fleet) SavePreemptions(timers *pb.LeaderTimers) {
 // The next Refresh resets the value of a worker that has no download of a lower priority.
 func (f *Fleet) ResumePreemptions(timers *pb.LeaderTimers) {
 	for _, saved := range timers.GetPreemptions() {
-		if worker, reason := f.State.Worker(saved.GetWorker()), saved.GetReason(); !worker.IsZero() && slices.Contains(priority.ServingOrder[:], reason) {
+		if worker, reason := f.State.Worker(saved.GetWorker()), saved.GetReason(); !worker.IsZero() && slices.Contains(priority.ServingOrder, reason) {
 			current := f.GetNode(worker)
 			current.preemptedSeconds[reason] = max(current.preemptedSeconds[reason], saved.GetSeconds())
 			f.markStale(current)
