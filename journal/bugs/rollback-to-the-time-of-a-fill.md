@@ -21,4 +21,4 @@
 - Two fills, A and B, start from one backup. The archive is A's unfinished one, and the nodes have B's numbers, with an earlier clock. Either B came first, and A is an interrupted fill that must continue. Or B came second on a clock that was set back, and the archive was rolled back. Neither fill knew of the other, so the archive and the nodes are equal in both histories.
 - Workers without proofs that have the tag of another loss. It may be an earlier loss's, which they keep through any number of interrupted recoveries, so their epoch does not order it. 24 bits cannot hold the clock or a list of losses. The same holds for a sequence from below command version 5, which has no tag.
 
-**Tests.** `fill_rollback_test.go`, in which `TestSecondFillIsNoRollbackOfTheFirst` and `TestInterruptedFillIsNoRollbackForWorkersWithoutProofs` cover the legitimate cases. `TestRecoveryAfterAClockStepDoesNotPassForLost`. `TestReleasedWorkersRevealARollbackToTheTimeOfAFill` runs processes of v0.4.0. `TestRollbackToAFillIsRefusedAfterASecondFillOnAnEarlierClock` and `TestWorkersWithoutProofsRevealARollbackToAFillAfterAFurtherLoss` are expected to fail.
+**Tests.** `fill_rollback_test.go`, in which `TestSecondFillIsNoRollbackOfTheFirst` and `TestInterruptedFillIsNoRollbackForWorkersWithoutProofs` cover the legitimate cases. `TestRecoveryAfterAClockStepDoesNotPassForLost`. `TestReleasedWorkersRevealARollbackToTheTimeOfAFill` runs processes of v0.4.0. `TestRollbackToAFillIsRefusedAfterASecondFillOnAnEarlierClock`, `TestWorkersWithoutProofsRevealARollbackToAFillAfterAFurtherLoss` and `TestWorkersWithoutProofsRevealARollbackToAFillBelowCommandVersion5` are expected to fail.

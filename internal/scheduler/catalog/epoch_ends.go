@@ -86,3 +86,11 @@ func IsNumberLost(losses []*pb.LostHistory, ends []*pb.EpochEnd, number uint64) 
 func ContainsNumber(ranges []*pb.NumberRange, number uint64) bool {
 	return slices.ContainsFunc(ranges, func(numbers *pb.NumberRange) bool { return numbers.GetFirst() <= number && number <= numbers.GetLast() })
 }
+
+// ListEpochStarts returns the first numbers of the epochs that have begun from command version 5 on, in ascending order.
+func (c *Catalog) ListEpochStarts() (starts []uint64) {
+	for _, end := range c.epochEnds {
+		starts = append(starts, end.GetNextStart())
+	}
+	return starts
+}

@@ -9,8 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 )
 
 func (h *harness) beginArchiveOutage() {
@@ -190,13 +188,7 @@ func TestExtendedLeasesOfHalfProveNoRewoundLeader(t *testing.T) {
 }
 
 func TestNoLeaseIsExtendedWhileTheLastReleaseCanLead(t *testing.T) {
-	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New()), closed: map[schedulercore.StreamID]error{}}
-	h.core = schedulercore.New(schedulercore.Config{
-		Session: 1, ClusterID: "cluster", ReadWallClock: h.readWallClock, GetCommonCommandVersion: func() uint32 { return catalog.BaseCommandVersion },
-	}, h.machine, h, 0)
-	h.core.BecomeLeader(1, 0)
-	h.runFor(time.Second)
-	h.addWorkers(3)
+	h := newHarnessAtBaseVersion(t)
 	h.beginArchiveOutage()
 	require.EqualValues(t, catalog.BaseCommandVersion, h.machine.State().CommandVersion())
 	assert.Zero(t, h.workers[0].extendedLeaseExpiresAt)

@@ -43,3 +43,49 @@ func TestWorkersWithoutProofsRevealARollbackToAFillAfterAFurtherLoss(t *testing.
 	h.restartWithoutProof(3, 130, sequence)
 	h.requireWaitForLongerArchive()
 }
+
+func TestWorkersWithoutProofsRevealARollbackToAFillBelowCommandVersion5(t *testing.T) {
+	testenv.ExpectFailure(t, "the rolled-back archive is served")
+	h := newHarnessAtBaseVersion(t)
+	h.beginEpochAt(h.encodeBackup(), 65, 1e6, true)
+	archived := h.encodeBackup()
+	h.requireEndOfRecovery()
+	h.commitRecords(10)
+	sequence := h.stopWorkers()
+	h.beginEpochAt(archived, 66, 2e6, false)
+	h.restartWithoutProof(3, 65, sequence)
+	h.requireWaitForLongerArchive()
+}
+
+// See journal/bugs/rollback-to-before-a-fill.md.
+func TestWorkersWithoutProofsRevealARollbackToBetweenTwoFills(t *testing.T) {
+	testenv.ExpectFailure(t, "the rolled-back archive is served")
+	h := newHarness(t, 3)
+	h.finishFill(h.encodeBackup(), 65, 1e6)
+	backup := h.encodeBackup()
+	h.commitRecords(20)
+	archived := h.encodeBackup()
+	h.finishFill(backup, 130, 2e6)
+	sequence := h.stopWorkers()
+	h.beginEpochAt(archived, 131, 3e6, false)
+	h.restartWithoutProof(3, 130, sequence)
+	h.requireWaitForLongerArchive()
+}
+
+// See journal/bugs/recovery-after-fill-reports-rollback.md.
+func TestSequenceWithoutAKnownTagStopsNoRecovery(t *testing.T) {
+	for _, nodeKind := range []string{"worker", "gateway"} {
+		t.Run(nodeKind+" of a fill that the backup lacks", func(t *testing.T) {
+			testenv.ExpectFailure(t, "an ordinary recovery reports a rollback")
+			h := newHarness(t, 3)
+			backup := h.encodeBackup()
+			h.finishFill(backup, 65, 1e6)
+			h.requireRecoveryWithLostSequence(backup, nodeKind)
+		})
+		t.Run(nodeKind+" below command version 5", func(t *testing.T) {
+			testenv.ExpectFailure(t, "an ordinary recovery reports a rollback")
+			h := newHarnessAtBaseVersion(t)
+			h.requireRecoveryWithLostSequence(h.encodeBackup(), nodeKind)
+		})
+	}
+}

@@ -48,16 +48,15 @@ func (h *harness) commitAfterFill(recoveryCount uint64) (*bytes.Buffer, map[stri
 		h.requireEndOfRecovery()
 	}
 	proof, number := h.commitWithProof(), h.machine.State().Number()
-	// The harness would carry a pending batch of reports into the next epoch.
-	h.freezeWorkers(0)
-	h.runFor(2 * time.Second)
+	// Gateways and workers get the same tagged sequence.
+	sequence := h.stopWorkers()
 	return archived, map[string]func(){
 		"worker": func() { h.restartWithProof(proof) },
 		"gateway": func() {
 			hello := newHello(number)
 			hello.FeatureLevel = nodeprotocol.FeatureLevel
 			if h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now) == nil {
-				h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: number, ArchivedSequence: proof.GetSequence()}, h.now)
+				h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: number, ArchivedSequence: sequence}, h.now)
 			}
 		},
 	}

@@ -62,7 +62,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	return nil
 }
 
-// ReceiveGatewayReport takes ownership of the report, and sets its name and lacks_parts.
+// ReceiveGatewayReport takes ownership of the report, sets its name and lacks_parts, and removes the tag of its archived_sequence.
 func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now time.Duration) {
 	const maxListEntries = 1 << 16
 	stream := c.gateways.byID[id]
@@ -77,6 +77,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 		return
 	}
 	report.Name, report.LacksParts = stream.name, stream.lacksParts
+	report.ArchivedSequence = c.discountLostSequence(decodeSequence(report.GetArchivedSequence()))
 	stream.addReport(c.forwarder.sequence, report.GetSequence())
 	lastChange := c.getReleasedChange()
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
@@ -100,7 +101,7 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 		}
 		if stream.acknowledgeBatch(batch) || barrier.GetPeriodic() {
 			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.acknowledged, ReportNow: barrier.GetFirstOfTerm(), RequestsTestReads: true}
-			heartbeat.ArchivedSequence = c.state.AnnouncedSequence()
+			heartbeat.ArchivedSequence = c.tagSequence(c.state.AnnouncedSequence())
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)
 			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
 		}

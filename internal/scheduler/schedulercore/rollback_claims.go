@@ -2,6 +2,7 @@ package schedulercore
 
 import (
 	"maps"
+	"math"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -22,11 +23,16 @@ func (l *leader) resumeRollbackClaims(timers *pb.LeaderTimers) {
 
 func (l *leader) observeWorkerSequence(report *pb.WorkerReport) {
 	sequence, lossTag := decodeWorkerSequence(report)
-	l.observeArchivedSequence(report.GetName(), sequence)
 	current, number := l.state.Catalog(), uint64(0)
 	switch {
-	case sequence == 0 || lossTag != l.core.computeLossTag():
+	case sequence == 0:
+	case lossTag != 0 && l.core.computeLossTag() == 0:
+		// The catalog has no loss, so it lacks the history of this sequence. The worker may already have stored the current epoch.
+		sequence = math.MaxUint64
+		number = current.FindSequenceRollback(min(l.getReportedEpoch(report), max(current.Epoch(), 1)-1), sequence)
+	case lossTag != l.core.computeLossTag():
 		// A worker stores the epoch of an accepted loss while it still has a sequence of the lost history.
+		sequence, number = l.core.discountLostSequence(sequence, lossTag), l.core.findReplacedLossNumber(lossTag)
 	case current.IsRecoveringFromLoss():
 		// No sequence is announced before the end of that recovery is archived.
 		if !current.IsEpochFromBackup() {
@@ -35,6 +41,7 @@ func (l *leader) observeWorkerSequence(report *pb.WorkerReport) {
 	case !l.core.precedesAcceptedLoss(report.GetApplied()):
 		number = current.FindSequenceRollback(l.getReportedEpoch(report), sequence)
 	}
+	l.observeArchivedSequence(report.GetName(), sequence)
 	if number != 0 {
 		l.witnesses.rollbackClaims[report.GetName()] = number
 	}

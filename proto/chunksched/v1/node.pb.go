@@ -611,7 +611,7 @@ type Heartbeat struct {
 	// A new leader asks for a report without delay.
 	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
 	// The catalog sequence that the archive has reached. Zero during a recovery.
-	// For a worker, the highest 24 bits identify the last accepted loss, from command version 5 on.
+	// The highest 24 bits identify the last accepted loss, from command version 5 on.
 	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// Workers only, with archived_sequence.
 	ArchiveProof *ArchiveProof `protobuf:"bytes,151,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
