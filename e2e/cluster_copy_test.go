@@ -56,6 +56,16 @@ func (w workspace) startCopy(dev *devCluster, store string, prepareDisk func(ori
 	return schedulers[0], w.redirectClient(w.getPath("cluster", "client.yaml"), addresses)
 }
 
+// copyDiskOfRunningNode returns a new directory with the files of original, which it pauses meanwhile.
+func (w workspace) copyDiskOfRunningNode(original node) string {
+	directory := w.t.TempDir()
+	require.NoError(w.t, syscall.Kill(original.PID, syscall.SIGSTOP))
+	err := os.CopyFS(directory, os.DirFS(original.DataDirectory))
+	require.NoError(w.t, syscall.Kill(original.PID, syscall.SIGCONT))
+	require.NoError(w.t, err)
+	return directory
+}
+
 // copyArchive returns a new store with the present objects of the archive.
 func (w workspace) copyArchive(dev *devCluster) string {
 	store, directory, origin := w.t.TempDir(), w.getArchiveDirectory(), dev.getNode("origin")
@@ -85,14 +95,7 @@ func TestCopyNeitherWritesToNorCollectsFromItsSource(t *testing.T) {
 	t.Parallel()
 	for name, startCopy := range map[string]func(w workspace, dev *devCluster) (flag string){
 		"copied disks and an empty store": func(w workspace, dev *devCluster) string {
-			scheduler, flag := w.startCopy(dev, w.t.TempDir(), func(original node) string {
-				directory := w.t.TempDir()
-				require.NoError(w.t, syscall.Kill(original.PID, syscall.SIGSTOP))
-				err := os.CopyFS(directory, os.DirFS(original.DataDirectory))
-				require.NoError(w.t, syscall.Kill(original.PID, syscall.SIGCONT))
-				require.NoError(w.t, err)
-				return directory
-			})
+			scheduler, flag := w.startCopy(dev, w.t.TempDir(), w.copyDiskOfRunningNode)
 			waitUntilNotReady(w.t, scheduler, "--as-copy")
 			assert.Contains(w.t, w.runFailingCommand("recover %s", flag), "only the data directory names the archive")
 			w.runCommand("recover --as-copy %s", flag)

@@ -89,6 +89,17 @@ func TestCopyWithAMovedOriginLeavesTheArchiveOfItsSource(t *testing.T) {
 			w.runCommand("restore cluster.backup --as-copy --force %s", flag) // The new origin lacks the objects.
 			return scheduler
 		},
+		"from copies of the data directories": func(w workspace, dev *devCluster, _ string) node {
+			for _, scheduler := range dev.getSchedulers() {
+				waitUntilDiskNamesArchive(w.t, scheduler, dev.getNode("origin").URL)
+			}
+			schedulers, addresses := w.startSchedulersElsewhere(dev, w.copyDiskOfRunningNode)
+			flag := w.redirectClient(w.getPath("cluster", "client.yaml"), addresses)
+			waitUntilNotReady(w.t, schedulers[0], "--as-copy")
+			assert.Contains(w.t, w.runFailingCommand("recover %s", flag), "the archive's cluster is running")
+			assert.Contains(w.t, w.runCommand("recover --as-copy %s", flag), "become a copy")
+			return schedulers[0]
+		},
 		"from the source's archive": func(w workspace, dev *devCluster, _ string) node {
 			scheduler, flag := w.startEmptySchedulersElsewhere(dev)
 			waitUntilNotReady(w.t, scheduler, "--as-copy")
@@ -106,4 +117,28 @@ func TestCopyWithAMovedOriginLeavesTheArchiveOfItsSource(t *testing.T) {
 			assert.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
 		})
 	}
+}
+
+func TestKeptDisksAtNewAddressesFindTheArchiveOfAMovedOrigin(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	w.runCommand("dataset create acknowledged")
+	for _, scheduler := range dev.getSchedulers() {
+		waitUntilDiskNamesArchive(t, scheduler, dev.getNode("origin").URL)
+	}
+	dev.killSchedulers(t)
+	currentURL := w.listMoveOfOrigin(dev, w.getPath("moved"))
+	schedulers, addresses := w.startSchedulersElsewhere(dev, func(original node) string { return original.DataDirectory })
+	flag := w.redirectClient(w.getPath("cluster", "client.yaml"), addresses)
+	waitUntilNotReady(t, schedulers[0], "the archive belongs to the schedulers")
+	waitUntil(t, "the archive has moved", func() bool {
+		_, _, _ = w.tryCommand("recover %s", flag)
+		status, _, _ := w.tryCommand("status %s", flag)
+		return strings.Contains(status, currentURL+"/_chunksched-archive")
+	})
+	waitUntil(t, "a leader lists the dataset", func() bool {
+		_, _, _ = w.tryCommand("recover %s", flag)
+		datasets, _, _ := w.tryCommand("dataset list %s", flag)
+		return strings.Contains(datasets, "acknowledged")
+	})
 }

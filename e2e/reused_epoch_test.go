@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
@@ -117,6 +116,13 @@ func TestDiskOfAReusedEpochIsKeptUntilItsLossIsAccepted(t *testing.T) {
 // startDiskOfUnfinishedRecovery interrupts a recovery that follows changeCatalog, and rolls the archive back to before both.
 // It starts the third scheduler once the others have ended a recovery of the same epoch.
 func (w workspace) startDiskOfUnfinishedRecovery(changeCatalog func()) {
+	schedulers := w.reuseEpochOfUnfinishedRecovery(changeCatalog)
+	w.startSchedulers(schedulers[2:], keepDisk)
+	w.waitUntilStatusNames("keep the data directory of " + schedulers[2].Name)
+}
+
+// reuseEpochOfUnfinishedRecovery leaves the third scheduler stopped.
+func (w workspace) reuseEpochOfUnfinishedRecovery(changeCatalog func()) []*node {
 	store := w.t.TempDir()
 	dev := w.startDev("--workers", "0", "--gateways", "0", "--set", "heartbeat_interval=500ms")
 	schedulers := dev.getSchedulers()
@@ -137,8 +143,7 @@ func (w workspace) startDiskOfUnfinishedRecovery(changeCatalog func()) {
 	}
 	dev.killSchedulers(w.t)
 	w.recoverOnNewMachines(schedulers[:2], store)
-	w.startSchedulers(schedulers[2:], keepDisk)
-	w.waitUntilStatusNames("keep the data directory of " + schedulers[2].Name)
+	return schedulers
 }
 
 func TestDiskOfAnAbandonedRecoveryRevealsNoRollback(t *testing.T) {
@@ -150,11 +155,36 @@ func TestDiskOfAnAbandonedRecoveryRevealsNoRollback(t *testing.T) {
 }
 
 func TestDiskOfAnUnfinishedRecoveryRevealsARollback(t *testing.T) {
-	testenv.ExpectFailure(t, "the rollback is not reported")
 	w := newWorkspace(t)
 	w.startDiskOfUnfinishedRecovery(func() {
 		w.waitUntilSchedulersRecover()
 		w.runCommand("dataset create acknowledged")
 	})
 	w.assertRollbackIsReported()
+}
+
+func TestDiskOfAnAbandonedRecoveryJoinsALaterEpoch(t *testing.T) {
+	w := newWorkspace(t)
+	schedulers := w.reuseEpochOfUnfinishedRecovery(nil)
+	w.rebootSchedulers(schedulers[:2], keepDisk)
+	w.recoverWithoutWorkers()
+	w.startSchedulers(schedulers[2:], keepDisk)
+	waitUntilNodeIsReady(t, *schedulers[2])
+	w.runCommand("dataset create later")
+	assert.EqualValues(t, 2, nodeprotocol.GetEpoch(w.getStatus().Snapshot))
+}
+
+func TestDiskOfAnUnfinishedRecoveryRevealsARollbackInALaterEpoch(t *testing.T) {
+	w := newWorkspace(t)
+	schedulers := w.reuseEpochOfUnfinishedRecovery(func() {
+		w.waitUntilSchedulersRecover()
+		w.runCommand("dataset create acknowledged")
+	})
+	w.rebootSchedulers(schedulers[:2], keepDisk)
+	w.recoverWithoutWorkers()
+	w.startSchedulers(schedulers[2:], keepDisk)
+	w.assertRollbackIsReported()
+	waitUntilDiskRefusesSeal(t, schedulers[2], "has acknowledged changes")
+	assert.Contains(t, w.runCommand("recover"), "The loss is accepted")
+	waitUntilNodeIsReady(t, *schedulers[2])
 }

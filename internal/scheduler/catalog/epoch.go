@@ -39,6 +39,9 @@ func (c *Catalog) IsLossAcceptedFor(number uint64) bool {
 // LostHistories returns the accepted losses, oldest first. The result must not be modified.
 func (c *Catalog) LostHistories() []*pb.LostHistory { return c.lostHistories }
 
+// EpochEnds returns the ends that recoveries have recorded from command version 5 on, oldest first. The result must not be modified.
+func (c *Catalog) EpochEnds() []*pb.EpochEnd { return c.epochEnds }
+
 // IsOfOtherBranch reports whether backup, which has this cluster's ID, is from a history that this one neither continues nor has lost.
 func (c *Catalog) IsOfOtherBranch(backup *Catalog) bool {
 	isUnknown := func(lost *pb.LostHistory) bool {

@@ -70,7 +70,7 @@ func (m *Manager) checkArchiveIsConfigured(ctx context.Context, found *archive.A
 // checkOwnership fails on evidence that the schedulers at addresses must not continue the cluster of found. No authorization overrides it.
 func (m *Manager) checkOwnership(ctx context.Context, found *archive.Archive, head *archive.Head, archived *catalog.Catalog, addresses map[string]string) error {
 	if !hasArchivedAddresses(head, addresses) {
-		if err := m.checkArchiveIsConfigured(ctx, found, head); err != nil {
+		if err := m.checkArchiveIsConfigured(ctx, found, head); err != nil && !m.isUnmovedArchive(ctx, found, head) {
 			return err
 		}
 		if err := m.checkOwnersHaveStopped(ctx, head, addresses); err != nil {

@@ -124,9 +124,12 @@ func (m *Manager) checkSealHasRecords(ctx context.Context, found *archive.Archiv
 	if err != nil {
 		return err
 	}
-	number := disk.Catalog().LastNumber()
-	if losses := archived.LostHistories(); len(losses) > 0 && number < losses[len(losses)-1].GetNextNumber() {
+	number, relation := disk.Catalog().LastNumber(), compareBranches(disk, archived)
+	if relation == branchAbandoned || precedesLastLoss(number, disk.Catalog(), archived) {
 		return nil
+	}
+	if relation == branchDiverged {
+		return m.refuseSeal(found, head, disk, true)
 	}
 	// Below command version 5, a catalog has no epoch ends. The last record of a seal begins its epoch.
 	seal, err := found.ReadSealAfter(ctx, head, disk.Catalog().Epoch())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 
 // findUnmovedArchive returns the latest of found's former locations that have a later head, no pointer, and these schedulers'
 // addresses, which a copy of the cluster lacks. It returns nil if there is none. head is nil if found has no archive.
-// Other addresses suffice if the alternative is a new cluster. A recovery then waits for an administrator.
+// Other addresses suffice if found has no archive. A recovery then waits for an administrator.
 // The error means that a location which does not answer may have the archive, so that no new cluster may start,
 // and no earlier location in its chain of moves may be used.
 func (m *Manager) findUnmovedArchive(ctx context.Context, found *archive.Archive, head *archive.Head, knownURL string) (latest *archive.Archive, latestHead *archive.Head, failure error) {
@@ -42,7 +43,7 @@ func (m *Manager) findUnmovedArchive(ctx context.Context, found *archive.Archive
 			continue
 		}
 		isOwn := hasArchivedAddresses(formerHead, m.getSchedulerAddresses())
-		if !isOwn && (hasOwnAddresses || !isEmpty || !m.mayReplaceSchedulersOf(formerHead)) {
+		if !isOwn && (hasOwnAddresses || head != nil || !m.mayReplaceSchedulersOf(formerHead)) {
 			continue
 		}
 		if latest == nil || isOwn != hasOwnAddresses || isLaterHead(formerHead, latestHead) {
@@ -75,6 +76,13 @@ func (m *Manager) isMovedMirror(ctx context.Context, former *archive.Archive, er
 func (m *Manager) mayReplaceSchedulersOf(formerHead *archive.Head) bool {
 	clusterID, _ := ReadFormerClusterID(m.credentialsDirectory) // The start has failed if it is unreadable.
 	return !m.archiveLocator.NamesCurrentLocation() && (clusterID == "" || clusterID == formerHead.ClusterId)
+}
+
+// isUnmovedArchive reports whether found is a former location of the configured store, which these schedulers may continue.
+func (m *Manager) isUnmovedArchive(ctx context.Context, found *archive.Archive, head *archive.Head) bool {
+	configured, err := m.archiveLocator.Find(ctx, "")
+	return err == nil && m.mayReplaceSchedulersOf(head) &&
+		slices.ContainsFunc(m.archiveLocator.ListFormerLocations(configured, true), func(former *archive.Archive) bool { return former.URL() == found.URL() })
 }
 
 // checkFormerLocations is for schedulers at new addresses, for which findUnmovedArchive keeps a copy in found, although it may be outdated.
