@@ -87,7 +87,9 @@ func findEpochEnd(source *catalog.Catalog, matches func(*pb.EpochEnd) bool) *pb.
 // lacksEpoch reports whether archived proves that none of its epochs has the first number epochStart.
 func lacksEpoch(archived *catalog.Catalog, epochStart uint64) bool {
 	return epochStart > archived.EpochStart() ||
-		findEpochEnd(archived, func(end *pb.EpochEnd) bool { return end.GetEpochStart() < epochStart && epochStart < end.GetNextStart() }) != nil
+		findEpochEnd(archived, func(end *pb.EpochEnd) bool {
+			return end.GetEpochStart() < epochStart && epochStart < end.GetNextStart()
+		}) != nil
 }
 
 // precedesLastLoss reports whether the last accepted loss of archived covers number, which is from disk.

@@ -30,9 +30,10 @@ func beginEpoch(epoch, offset uint64) historyStep {
 	}
 }
 
-func acceptLoss(epoch, offset uint64) historyStep {
+// acceptLoss begins the epoch that a fill from a backup of epoch 0 begins.
+func acceptLoss(offset uint64) historyStep {
 	return func(f *placementtest.Fixture) {
-		require.NoError(f.T, f.BeginRecoveryAt(epoch<<nodeprotocol.EpochShift+offset, 1))
+		require.NoError(f.T, f.BeginRecoveryAt((lostEpochCount+1)<<nodeprotocol.EpochShift+offset, 1))
 	}
 }
 
@@ -66,12 +67,12 @@ func TestEpochEndsCompareADiskWithTheArchive(t *testing.T) {
 		"two recoveries after a lost change":    {steps{acknowledgeChange, beginEpoch(1, 100), beginEpoch(2, 200)}, twoRecoveries, branchDiverged},
 		"an abandoned recovery":                 {steps{beginEpoch(1, 100)}, twoRecoveries, branchAbandoned},
 		"abandoned recoveries of an older copy": {steps{beginEpoch(1, 500), endRecovery, beginEpoch(2, 550), beginEpoch(3, 560)}, twoRecoveries, branchAbandoned},
-		"an abandoned fill":                     {steps{acceptLoss(65, 100)}, twoRecoveries, branchUndecided},
+		"an abandoned fill":                     {steps{acceptLoss(100)}, twoRecoveries, branchUndecided},
 		"a disk from before a second fill": {
-			steps{acceptLoss(65, 100), endRecovery, beginEpoch(66, 200), endRecovery}, steps{acceptLoss(65, 300), beginEpoch(66, 400), beginEpoch(67, 500)}, branchUndecided,
+			steps{acceptLoss(100), endRecovery, beginEpoch(66, 200), endRecovery}, steps{acceptLoss(300), beginEpoch(66, 400), beginEpoch(67, 500)}, branchUndecided,
 		},
 		"a later recovery of a history whose loss is accepted": {
-			steps{acceptLoss(65, 100), endRecovery, beginEpoch(66, 350)}, steps{acceptLoss(65, 300), beginEpoch(66, 400)}, branchAbandoned,
+			steps{acceptLoss(100), endRecovery, beginEpoch(66, 350)}, steps{acceptLoss(300), beginEpoch(66, 400)}, branchAbandoned,
 		},
 	} {
 		assert.Equal(t, test.expected, compareBranches(buildHistory(t, test.disk...), buildHistory(t, test.archive...).Catalog()), name)
@@ -79,20 +80,20 @@ func TestEpochEndsCompareADiskWithTheArchive(t *testing.T) {
 }
 
 func TestLossCoversAHigherEpochOnlyIfThatBeganEarlier(t *testing.T) {
-	archived := buildHistory(t, acceptLoss(65, 300), beginEpoch(67, 500)).Catalog()
+	archived := buildHistory(t, acceptLoss(300), beginEpoch(67, 500)).Catalog()
 	isCovered := func(steps ...historyStep) bool {
 		disk := buildHistory(t, steps...).Catalog()
 		return precedesLastLoss(disk.LastNumber(), disk, archived)
 	}
-	assert.True(t, isCovered(acceptLoss(65, 100), beginEpoch(66, 200)))
-	assert.False(t, isCovered(acceptLoss(65, 100), beginEpoch(66, 400)))
-	assert.False(t, isCovered(acceptLoss(65, 300), beginEpoch(66, 0)), "v0.4.0 has continued the loss without an offset")
+	assert.True(t, isCovered(acceptLoss(100), beginEpoch(66, 200)))
+	assert.False(t, isCovered(acceptLoss(100), beginEpoch(66, 400)))
+	assert.False(t, isCovered(acceptLoss(300), beginEpoch(66, 0)), "v0.4.0 has continued the loss without an offset")
 }
 
 func TestDiskWithoutAKnownEndOfItsLastPublishedEpochRevealsARollback(t *testing.T) {
 	for name, steps := range map[string][]historyStep{
 		"the end of its recovery is unarchived": {acknowledgeChange, beginEpoch(1, 100), endRecoveryUnarchived},
-		"its recovery accepts a loss":           {acknowledgeChange, acceptLoss(65, 100)},
+		"its recovery accepts a loss":           {acknowledgeChange, acceptLoss(100)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testenv.ExpectFailure(t, "the rollback is not reported")
