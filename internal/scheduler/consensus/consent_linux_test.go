@@ -82,3 +82,37 @@ func TestPendingVerdictDelaysARecoveryOnlyIfItsDiskKnowsMore(t *testing.T) {
 		require.Equal(t, test.hasConsent, hasConsent, name)
 	}
 }
+
+func TestMemberFollowsNoSealThatChangesDuringTheDiskCheck(t *testing.T) {
+	for name, test := range map[string]struct {
+		seal      *Seal
+		readError error
+	}{
+		"an archive without that seal": {seal: &Seal{}},
+		"no archive":                   {},
+		"an unreadable archive":        {readError: errors.New("timeout")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArchivedCluster(t, func(c *archivedCluster, _, _, _ string) {
+				var checkCount atomic.Int32
+				c.stop(testNames...)
+				c.updateArchive(func() { c.seal = &Seal{HistoryID: "epoch-1-source"} })
+				c.changeMembers(func(config *Config) {
+					config.CheckDisk = func(context.Context, *Recovery) error {
+						checkCount.Add(1)
+						c.updateArchive(func() { c.seal, c.readError = test.seal, test.readError })
+						return nil
+					}
+				})
+				c.start(testNames...)
+				c.runFor(4 * settleTime)
+				require.NotZero(c.t, checkCount.Load())
+				for _, name := range testNames {
+					require.Empty(c.t, c.processes[name].GetSealedHistoryID(), name)
+				}
+				c.commit(c.waitForLeader(testNames...), "second")
+				c.requireCommands("first", "second")
+			})
+		})
+	}
+}

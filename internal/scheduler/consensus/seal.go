@@ -355,6 +355,12 @@ func (n *Node) followSeal() (*Seal, error) {
 		if err := n.config.CheckDisk(n.ctx, recovery); err != nil {
 			return nil, err
 		}
+		// CheckDisk reads the archive itself, and may have found another one, such as the first of a copy of the cluster.
+		if current, err := n.config.ReadSeal(n.ctx); err != nil {
+			return nil, err
+		} else if current == nil || current.HistoryID != seal.HistoryID {
+			return nil, fmt.Errorf("the archive has changed during the comparison of this disk with the history %s", seal.HistoryID)
+		}
 	}
 	if err := n.store.commitHistory(seal.HistoryID); err != nil {
 		return nil, fmt.Errorf("join the history %s: %w", seal.HistoryID, err)
