@@ -26,10 +26,14 @@ type addressBook struct {
 	record addressRecord
 	// active is record.Configured or record.Moved.
 	active string
+	// isBaselineInherited means that record.Baseline is from the record of another configured address, and
+	// that the peer has had no contact since. In a copy of a data directory, it is an address of the source.
+	isBaselineInherited bool
 }
 
 func newAddressBook(configured string, stored addressRecord, save func(addressRecord) error) *addressBook {
-	if stored.Configured != configured {
+	hasConfiguredChanged := stored.Configured != configured
+	if hasConfiguredChanged {
 		// If configured follows a known move, or is the advertised address, the last announcement
 		// is the baseline. Without one, a further move before the first contact would be ignored.
 		baseline := stored.Moved
@@ -38,7 +42,7 @@ func newAddressBook(configured string, stored addressRecord, save func(addressRe
 		}
 		stored = addressRecord{Configured: configured, Baseline: baseline}
 	}
-	return &addressBook{save: save, record: stored, active: cmp.Or(stored.Moved, configured)}
+	return &addressBook{save: save, record: stored, active: cmp.Or(stored.Moved, configured), isBaselineInherited: hasConfiguredChanged}
 }
 
 func (b *addressBook) getActive() string {
@@ -47,10 +51,13 @@ func (b *addressBook) getActive() string {
 	return b.active
 }
 
-// getAdvertised returns the configured address until the peer has advertised one.
+// getAdvertised returns the configured address until the peer has advertised one under that configuration.
 func (b *addressBook) getAdvertised() string {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.isBaselineInherited {
+		return b.record.Configured
+	}
 	return cmp.Or(b.record.Moved, b.record.Baseline, b.record.Configured)
 }
 
@@ -91,6 +98,7 @@ func (b *addressBook) update(change func(*addressRecord)) error {
 	defer b.mutex.Unlock()
 	previous := b.record
 	change(&b.record)
+	b.isBaselineInherited = false
 	if b.active != b.record.Moved {
 		b.active = b.record.Configured
 	}

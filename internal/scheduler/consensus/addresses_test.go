@@ -109,3 +109,25 @@ func TestAddressBookFollowsAMoveAfterThePeersWereUpdated(t *testing.T) {
 		})
 	}
 }
+
+func TestCopiedAddressBookDoesNotAdvertiseAnAddressOfItsSource(t *testing.T) {
+	for name, test := range map[string]struct {
+		recordContact func(*addressBook) error
+		expected      string
+	}{
+		"no contact":                    {func(book *addressBook) error { book.recordFailure(); return nil }, "copy:1"},
+		"an answer through a proxy":     {func(book *addressBook) error { return book.recordSuccess("copy:1", "host:1") }, "host:1"},
+		"a query from a new address":    {func(book *addressBook) error { return book.recordAnnouncement("host:1") }, "host:1"},
+		"a query from the last address": {func(book *addressBook) error { return book.recordAnnouncement("source:2") }, "source:2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stored := addressRecord{Configured: "source:1", Baseline: "source:1", Moved: "source:2"}
+			save := func(record addressRecord) error { stored = record; return nil }
+			book := newAddressBook("copy:1", stored, save)
+			require.Equal(t, "copy:1", book.getAdvertised())
+			require.NoError(t, test.recordContact(book))
+			require.Equal(t, test.expected, book.getAdvertised())
+			require.Contains(t, []string{"copy:1", test.expected}, newAddressBook("copy:1", stored, save).getAdvertised(), "after a restart")
+		})
+	}
+}
