@@ -12,8 +12,7 @@ import (
 func (s *server) announceAddresses(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if _, err := s.process.Credentials.Authorize(request.TLS); err == nil {
-			addresses := s.process.Node.GetAdvertisedAddresses()
-			writer.Header().Set(addresslist.Header, strings.Join(addresses[:], ","))
+			s.setAddressHeader(writer)
 		}
 		next.ServeHTTP(writer, request)
 	})
@@ -25,4 +24,17 @@ func (s *server) announceCommitDelay(next http.Handler) http.Handler {
 		commitdelay.SetHeader(writer.Header(), s.process.Node.GetDiskLatency())
 		next.ServeHTTP(writer, request)
 	})
+}
+
+// serveAddressProbe also answers a revoked certificate: a copy can have revoked a name
+// that is valid in its source, and that caller must see that this is another cluster.
+func (s *server) serveAddressProbe(writer http.ResponseWriter, request *http.Request) {
+	if request.TLS != nil && len(request.TLS.VerifiedChains) > 0 {
+		s.setAddressHeader(writer)
+	}
+}
+
+func (s *server) setAddressHeader(writer http.ResponseWriter) {
+	addresses := s.process.Node.GetAdvertisedAddresses()
+	writer.Header().Set(addresslist.Header, strings.Join(addresses[:], ","))
 }

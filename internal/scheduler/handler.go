@@ -90,7 +90,7 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux.Handle("/healthz", pki.AnnounceClock(monitoringMux))
 	mux.Handle("/readyz", monitoringMux)
 	// This precedes each use of a fallback address, including the calls above.
-	mux.Handle(addresslist.ProbePath, s.announceAddresses(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+	mux.HandleFunc(addresslist.ProbePath, s.serveAddressProbe)
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
 	readyServices := s.requireReady(s.announceAddresses(services))
 	mux.Handle(api.IdentityServiceJoinProcedure, s.acceptOriginEarly(readyServices))
