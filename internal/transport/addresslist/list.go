@@ -23,6 +23,9 @@ type Record struct {
 	Configured []string `json:"configured"`
 	// Learned is the last accepted announcement.
 	Learned []string `json:"learned"`
+	// Indirect is the last announcement, if it differs from Learned and lacked the dialed
+	// address. It identifies the cluster in CheckAddress, and is never dialed.
+	Indirect []string `json:"indirect,omitempty"`
 }
 
 // Config describes a List.
@@ -44,13 +47,15 @@ type List struct {
 	mutex sync.Mutex
 	// learned is nil while an override has equalled no announcement.
 	learned []string
+	// indirect is Record.Indirect.
+	indirect []string
 }
 
 // New returns a list that starts from what an earlier process has learned.
 func New(config Config) *List {
 	list := &List{configured: config.Addresses, save: config.Save}
 	if len(config.Stored.Learned) > 0 && AreEqual(config.Stored.Configured, config.Addresses) {
-		list.learned = config.Stored.Learned
+		list.learned, list.indirect = config.Stored.Learned, config.Stored.Indirect
 	} else if !config.IsOverride {
 		list.learned = config.Addresses
 	}
@@ -78,17 +83,17 @@ func (l *List) GetCurrent() []string {
 // GetAll returns the current addresses, and then the other configured ones: a
 // scheduler may advertise an address that only its peers can reach. Another
 // cluster can have such a fallback address by now, which CheckAddress detects.
-func (l *List) GetAll() []string { return l.appendConfigured(l.GetCurrent()) }
+func (l *List) GetAll() []string { return appendMissing(l.GetCurrent(), l.configured) }
 
 // GetShuffled is GetAll with the current addresses in random order.
 func (l *List) GetShuffled() []string {
 	addresses := l.GetCurrent()
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return l.appendConfigured(addresses)
+	return appendMissing(addresses, l.configured)
 }
 
-func (l *List) appendConfigured(addresses []string) []string {
-	for _, address := range l.configured {
+func appendMissing(addresses, candidates []string) []string {
+	for _, address := range candidates {
 		if !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}
@@ -100,18 +105,49 @@ func (l *List) appendConfigured(addresses []string) []string {
 func (l *List) Learn(dialedAddress string, announced []string, logger *slog.Logger) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !slices.Contains(announced, dialedAddress) || AreEqual(announced, l.learned) || l.learned == nil && !AreEqual(announced, l.configured) {
+	if AreEqual(announced, l.learned) {
+		l.setIndirect(nil, logger)
+		return
+	}
+	if !slices.Contains(announced, dialedAddress) {
+		// A list that equals the configured one has no fallback address to check.
+		if len(announced) > 0 && l.learned != nil && !AreEqual(l.learned, l.configured) {
+			l.setIndirect(announced, logger)
+		}
+		return
+	}
+	if l.learned == nil && !AreEqual(announced, l.configured) {
 		return
 	}
 	if l.learned == nil {
 		announced = l.configured // The same addresses, in the user's order.
 	}
-	l.learned = announced
+	l.learned, l.indirect = announced, nil
 	logger.Info("learned the scheduler addresses", "addresses", announced)
+	l.saveRecord(logger)
+}
+
+// appendIndirect appends the addresses of Record.Indirect that addresses lacks.
+func (l *List) appendIndirect(addresses []string) []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return appendMissing(addresses, l.indirect)
+}
+
+// setIndirect requires the mutex.
+func (l *List) setIndirect(announced []string, logger *slog.Logger) {
+	if !AreEqual(announced, l.indirect) {
+		l.indirect = announced
+		l.saveRecord(logger)
+	}
+}
+
+// saveRecord requires the mutex.
+func (l *List) saveRecord(logger *slog.Logger) {
 	if l.save == nil {
 		return
 	}
-	if err := l.save(Record{Configured: l.configured, Learned: announced}); err != nil {
+	if err := l.save(Record{Configured: l.configured, Learned: l.learned, Indirect: l.indirect}); err != nil {
 		logger.Warn("cannot store the scheduler addresses; they apply until this process ends", "error", err)
 	}
 }

@@ -35,13 +35,14 @@ func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, err
 }
 
-// CheckAddress requires the scheduler at a fallback address to announce one of the current addresses, and
-// probes no current address. TLS does not identify the cluster, because a copy has the CA of its source.
+// CheckAddress requires the scheduler at a fallback address to announce a current address or one of Record.Indirect,
+// and probes no current address. TLS does not identify the cluster, because a copy has the CA of its source.
 func (l *List) CheckAddress(ctx context.Context, transport http.RoundTripper, address string) error {
 	current := l.GetCurrent()
 	if slices.Contains(current, address) || slices.Equal(current, l.configured) {
 		return nil
 	}
+	current = l.appendIndirect(current)
 	probe, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+address+ProbePath, nil)
 	if err != nil {
 		return err
