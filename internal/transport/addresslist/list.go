@@ -21,6 +21,8 @@ const Header = "Chunksched-Schedulers"
 type Record struct {
 	// Configured is the list that Learned derives from. Another one ignores the record.
 	Configured []string `json:"configured"`
+	// IsDefault is Config.IsDefault. A list that is not the default ignores such a record.
+	IsDefault bool `json:"is_default,omitempty"`
 	// Learned is the last accepted announcement.
 	Learned []string `json:"learned"`
 	// Indirect is the last announcement, if it differs from Learned and lacked the dialed
@@ -33,6 +35,8 @@ type Config struct {
 	Addresses []string
 	// IsOverride means that Addresses are not those of the token or the credentials.
 	IsOverride bool
+	// IsDefault means that neither --schedulers nor client.yaml has named Addresses.
+	IsDefault bool
 	// Stored is the last argument of Save, if any.
 	Stored Record
 	// Save may be nil, for a list in memory only.
@@ -42,6 +46,7 @@ type Config struct {
 // List is safe for concurrent use.
 type List struct {
 	configured []string
+	isDefault  bool
 	save       func(Record) error
 
 	mutex sync.Mutex
@@ -53,8 +58,9 @@ type List struct {
 
 // New returns a list that starts from what an earlier process has learned.
 func New(config Config) *List {
-	list := &List{configured: config.Addresses, save: config.Save}
-	if len(config.Stored.Learned) > 0 && AreEqual(config.Stored.Configured, config.Addresses) {
+	list := &List{configured: config.Addresses, isDefault: config.IsDefault, save: config.Save}
+	isNewlyNamed := config.Stored.IsDefault && !config.IsDefault
+	if len(config.Stored.Learned) > 0 && AreEqual(config.Stored.Configured, config.Addresses) && !isNewlyNamed {
 		list.learned, list.indirect = config.Stored.Learned, config.Stored.Indirect
 	} else if !config.IsOverride {
 		list.learned = config.Addresses
@@ -147,7 +153,7 @@ func (l *List) saveRecord(logger *slog.Logger) {
 	if l.save == nil {
 		return
 	}
-	if err := l.save(Record{Configured: l.configured, Learned: l.learned, Indirect: l.indirect}); err != nil {
+	if err := l.save(Record{Configured: l.configured, IsDefault: l.isDefault, Learned: l.learned, Indirect: l.indirect}); err != nil {
 		logger.Warn("cannot store the scheduler addresses; they apply until this process ends", "error", err)
 	}
 }

@@ -26,14 +26,17 @@ func (c *Credentials) SetSchedulers(addresses []string) error {
 	if err := validateAddresses(addresses); err != nil {
 		return err
 	}
-	c.schedulers = openAddressList(c.directory, addresses, !addresslist.AreEqual(addresses, c.schedulers.GetConfigured()))
+	c.schedulers = openAddressList(c.directory, c.schedulers.GetConfigured(), addresses)
 	return nil
 }
 
-// openAddressList ignores a missing or damaged addressFile: the configured
-// addresses may still work, and the next announcement replaces the file.
-func openAddressList(directory string, addresses []string, isOverride bool) *addresslist.List {
-	config := addresslist.Config{Addresses: addresses, IsOverride: isOverride}
+// openAddressList uses defaultAddresses if namedAddresses is empty. It ignores a missing or damaged
+// addressFile: the configured addresses may still work, and the next announcement replaces the file.
+func openAddressList(directory string, defaultAddresses, namedAddresses []string) *addresslist.List {
+	config := addresslist.Config{Addresses: defaultAddresses, IsDefault: true}
+	if len(namedAddresses) > 0 {
+		config = addresslist.Config{Addresses: namedAddresses, IsOverride: !addresslist.AreEqual(namedAddresses, defaultAddresses)}
+	}
 	if directory != "" {
 		path := filepath.Join(directory, addressFile)
 		if content, err := os.ReadFile(path); err != nil || json.Unmarshal(content, &config.Stored) != nil || validateAddresses(config.Stored.Learned) != nil {

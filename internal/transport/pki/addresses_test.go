@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 )
@@ -32,4 +33,28 @@ func TestCopiedCredentialsReachACopyAtAllFormerAddresses(t *testing.T) {
 
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(sourceDirectory)))
 	assert.Equal(t, formerAddresses, loadCredentials(copyDirectory).Schedulers(), "the copy's client dials the source")
+}
+
+func TestNewSchedulersFlagReplacesTheLearnedAddresses(t *testing.T) {
+	first, last := []string{"a:1", "b:1", "c:1"}, []string{"x:1", "y:1", "z:1"}
+	for name, test := range map[string]struct{ earlierFlag, laterFlag, expected []string }{
+		"no flag":        {nil, nil, last},
+		"the same flag":  {first, first, last},
+		"a removed flag": {first, nil, last},
+		"a new flag":     {nil, first, first},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := pkitest.New(t, first...).IssueDirectory(pki.RoleWorker, "worker")
+			obtainList := func(flag []string) *addresslist.List {
+				credentials, err := pki.Obtain(t.Context(), pki.JoinConfig{Directory: directory, Schedulers: flag})
+				require.NoError(t, err)
+				return credentials.SchedulerList()
+			}
+			list := obtainList(test.earlierFlag)
+			for _, announced := range [][]string{{"b:1", "c:1", "x:1"}, {"c:1", "x:1", "y:1"}, last} {
+				list.Learn(announced[0], announced, slog.New(slog.DiscardHandler))
+			}
+			assert.Equal(t, test.expected, obtainList(test.laterFlag).GetCurrent())
+		})
+	}
 }

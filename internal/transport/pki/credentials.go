@@ -60,7 +60,7 @@ func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate, schedulers [
 		return nil, err
 	}
 	credentials := &Credentials{identity: identity, ca: ca, roots: newPool(ca), directory: directory, sessions: sessionCache{sessions}}
-	credentials.schedulers = openAddressList(directory, schedulers, false)
+	credentials.schedulers = openAddressList(directory, schedulers, nil)
 	if err := credentials.checkKeyPair(keyPair); err != nil {
 		return nil, err
 	}

@@ -79,13 +79,13 @@ func Obtain(ctx context.Context, config JoinConfig) (*Credentials, error) {
 	credentials, err := loadForToken(config.Directory, token)
 	if errors.Is(err, errJoinRequired) {
 		// Addresses that were learned before the certificate expired still apply.
-		credentials, err = joinAndSave(ctx, config, token, openAddressList(config.Directory, addresses, !addresslist.AreEqual(addresses, token.Schedulers)))
+		credentials, err = joinAndSave(ctx, config, token, openAddressList(config.Directory, token.Schedulers, config.Schedulers))
 	}
 	if err != nil {
 		return nil, err
 	}
 	credentials.joinToken = config.Token
-	credentials.schedulers = openAddressList(config.Directory, token.Schedulers, false)
+	credentials.schedulers = openAddressList(config.Directory, token.Schedulers, nil)
 	return credentials, credentials.SetSchedulers(config.Schedulers)
 }
 
