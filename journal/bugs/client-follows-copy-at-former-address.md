@@ -13,7 +13,7 @@
 - Dropping a configured address that is no longer announced strands the clients of a scheduler that changes only its advertised address.
 - A stored cluster ID changes with a fill, and v0.4.0 neither announces nor stores one.
 
-**Cost.** One round trip for each use of a fallback address. A scheduler of v0.4.0 is not used there until it is ready. If no learned address is announced any more, as when all three schedulers were replaced and then return to their first addresses at once, `schedulers.json` must be deleted. The error says so.
+**Cost.** One round trip for each use of a fallback address. A scheduler of v0.4.0 is not used there until it is ready. If no address that the caller last heard of is announced any more, `schedulers.json` must be deleted, and the error says so: see [addresses for peers](probe-locks-out-peer-network.md) and [undone replacements](probe-locks-out-after-undone-replacements.md).
 
 **Open.** Both cases have the same files and the same announcement as a legitimate one.
 

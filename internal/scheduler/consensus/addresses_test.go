@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func (c *testCluster) startEmptyAt(name, address string) *testProcess {
@@ -130,4 +132,23 @@ func TestCopiedAddressBookDoesNotAdvertiseAnAddressOfItsSource(t *testing.T) {
 			require.Contains(t, []string{"copy:1", test.expected}, newAddressBook("copy:1", stored, save).getAdvertised(), "after a restart")
 		})
 	}
+}
+
+func TestCopyWithAReplacedPeersFormerAddressDoesNotAdvertiseItsSource(t *testing.T) {
+	testenv.ExpectFailure(t, "the copy advertises a scheduler of its source")
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, replaced, survivor := c.startAll()
+		c.stop(replaced)
+		c.processes[replaced] = c.startEmptyAt(replaced, "new:1")
+		c.commit(leader, "first")
+		c.requireCommands("first")
+		c.stop(survivor)
+
+		config := c.buildConfig(survivor)
+		config.AdvertiseAddress, config.Peers[leader.name] = "copy:1", "copy:2"
+		c.network.cutLink(replaced, survivor)
+		copied := c.startProcess(config)
+		defer c.stopProcess(copied)
+		require.NotContains(t, copied.GetAdvertisedAddresses(), "new:1", "the copy advertises a scheduler of its source")
+	})
 }
