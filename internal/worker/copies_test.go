@@ -220,3 +220,17 @@ func getCharge(t *testing.T, size int) int64 {
 	defer store.Close()
 	return nodeprotocol.GetCopyCharge(&pb.WorkerSpec{BlockSize: store.GetBlockSize()}, int64(size))
 }
+
+func TestUsedBytesIncludeTheMetadataOfEqualCopies(t *testing.T) {
+	w, data := startWithReplica(t)
+	w.addData(2, data)
+	w.placeReplica(2)
+	store, err := chunkstore.Open(t.TempDir())
+	require.NoError(t, err)
+	defer store.Close()
+	metadataCharge := nodeprotocol.GetMetadataCharge(&pb.WorkerSpec{BlockSize: store.GetBlockSize()}, int64(len(data)))
+	require.Positive(t, metadataCharge)
+	w.waitForStatus(func(status *Status) bool { return status.UsedBytes == getCharge(t, len(data))+metadataCharge })
+	w.setState(1, stateDropping)
+	w.waitForStatus(func(status *Status) bool { return status.UsedBytes == getCharge(t, len(data)) })
+}

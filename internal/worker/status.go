@@ -90,7 +90,7 @@ func (w *worker) getStatus(listReplicas bool) *Status {
 	w.mutex.Unlock()
 	status := &Status{
 		Name: identity.Name, Operator: identity.Operator, Address: core.Spec.Address, Site: core.Spec.Site, ClusterID: core.ClusterID,
-		Limits: limits, UsedBytes: core.UsedBytes, Applied: core.Applied, InContact: core.InContact, Problem: problem,
+		Limits: limits, UsedBytes: core.UsedBytes + core.SharedMetadataBytes, Applied: core.Applied, InContact: core.InContact, Problem: problem,
 		Leaving: core.Leaving, Draining: core.Worker.GetDraining(), SafeToSwitchOff: isDrained(core),
 		DrainedByAdministrator: isDrainedByAdministrator(core), DiskError: core.DiskError,
 		EntryCount: core.EntryCount, DownloadCount: core.DownloadCount, FailureCount: core.FailureCount,

@@ -10,6 +10,6 @@
 
 **Cost.** A pair of equal copies needs two moves to relieve its worker.
 
-**Reports.** At first, `status`, `node list`, the metrics and `plan` omitted the further metadata from the used bytes, and showed 12,288 for 970,752. They now use the planner's charge.
+**Reports.** At first, `status`, `node list`, the metrics and `plan` omitted the further metadata from the used bytes, and showed 12,288 for 970,752. They now use the planner's charge. An independent tester (a model) then saw the same in `worker status` and the worker's own metric (`TestUsedBytesIncludeTheMetadataOfEqualCopies`).
 
 **Tests.** `TestMoveToNewURLsMovesNoReplica`, `TestMovesOfEqualContentsEnd`, `TestMetadataOfEqualChunksFitsTheCapacity`, `TestRandomClustersWithEqualContents`, `TestUsedBytesIncludeTheMetadataOfEqualChunks`.

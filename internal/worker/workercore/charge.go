@@ -32,6 +32,7 @@ func (c *Core) shareFile(held *replica) {
 	held.isShared = true
 	if c.referenceCounts[file]++; c.referenceCounts[file] > 1 {
 		c.usedBytes -= c.getSpace(held.charge)
+		c.sharedMetadataBytes += nodeprotocol.GetMetadataCharge(c.spec, held.charge)
 	}
 }
 
@@ -44,6 +45,7 @@ func (c *Core) unshareFile(held *replica) {
 	held.isShared = false
 	if c.referenceCounts[file]--; c.referenceCounts[file] > 0 {
 		c.usedBytes += c.getSpace(held.charge)
+		c.sharedMetadataBytes -= nodeprotocol.GetMetadataCharge(c.spec, held.charge)
 	} else {
 		delete(c.referenceCounts, file)
 	}

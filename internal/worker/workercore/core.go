@@ -104,9 +104,11 @@ type Core struct {
 	// usedBytes is the sum of all charges, one for each shared file; transientBytes, of patches
 	// and of the files being deleted.
 	usedBytes, transientBytes int64
-	reporter                  reporter
-	diskError                 string
-	peerFaults                []peerFault
+	// sharedMetadataBytes is the metadata of each shared file's further copies, which usedBytes omits.
+	sharedMetadataBytes int64
+	reporter            reporter
+	diskError           string
+	peerFaults          []peerFault
 
 	// downloads has every version with an ASSIGNED entry, a partial file or a
 	// verification in flight.

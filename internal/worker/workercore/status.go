@@ -26,6 +26,8 @@ type Status struct {
 	// DownloadCount counts the queued downloads and the verifications.
 	DownloadCount, FailureCount int
 	UsedBytes                   int64
+	// SharedMetadataBytes is on the disk in addition to UsedBytes.
+	SharedMetadataBytes int64
 	// DiskError is the message of the last SetDiskError.
 	DiskError string
 }
@@ -47,6 +49,8 @@ func (c *Core) GetStatus() Status {
 		FailureCount:  c.reporter.failed.Len(),
 		UsedBytes:     c.usedBytes,
 		DiskError:     c.diskError,
+
+		SharedMetadataBytes: c.sharedMetadataBytes,
 	}
 }
 
