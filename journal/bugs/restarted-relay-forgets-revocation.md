@@ -13,3 +13,5 @@
 **Power failures.** At first the file was never flushed, so a power failure could lose the recent revocations, or all of them after a rewrite. It is now flushed, in the background, when the revoked names change, and at each rewrite while any name is revoked. A failure before that flush ends is like one before the update arrived.
 
 **Tests.** `TestRestartedRelayKeepsRevocations`, and `TestWritesOfRevokedNamesAreFlushed`, which records the flushes and cuts no power.
+
+**A failed write.** An independent tester (a model) of that flush saw that an idle gateway never repeated a failed write, not even at its shutdown. It now does both (`TestFailedWriteIsRepeatedWithoutAnUpdate`).

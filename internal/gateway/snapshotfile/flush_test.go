@@ -1,9 +1,13 @@
 package snapshotfile
 
 import (
+	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -52,4 +56,32 @@ func TestWritesOfRevokedNamesAreFlushed(t *testing.T) {
 	// A delta of this size rewrites the file.
 	current = appendChunks(t, file, current, 60_000)
 	requireDurableRevocation(current, file.path+".new", file.path, directory)
+}
+
+func TestFailedWriteIsRepeatedWithoutAnUpdate(t *testing.T) {
+	for name, isStopped := range map[string]bool{"after the delay": false, "at the shutdown": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				directory := filepath.Join(t.TempDir(), "missing")
+				file, _ := Open(directory)
+				delta := &pb.SnapshotDelta{Number: 1, Full: true, Settings: settings.Default().ToProto(), RevokedNodes: []string{"worker-1"}}
+				current, err := snapshot.Empty().Advance(delta)
+				require.NoError(t, err)
+				file.RecordUpdate(snapshot.Empty(), current, delta)
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				go file.Run(ctx, slog.New(slog.DiscardHandler))
+				synctest.Wait()
+				require.NoError(t, os.Mkdir(directory, 0o700))
+				if isStopped {
+					cancel()
+				} else {
+					time.Sleep(retryDelay)
+				}
+				synctest.Wait()
+				_, stored := Open(directory)
+				require.True(t, stored != nil && stored.IsRevoked("worker-1"), "the revocation is not stored")
+			})
+		})
+	}
 }

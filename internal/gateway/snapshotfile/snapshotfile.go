@@ -156,11 +156,16 @@ func (f *File) Run(ctx context.Context, logger *slog.Logger) {
 			isRunning = false
 		}
 		if err := f.writeUpdates(); err != nil {
-			logger.Warn("cannot store the snapshot, so the next start may take longer", "error", err)
+			logger.Warn("cannot store the snapshot, so the next start may take longer and lack recent revocations", "error", err)
 			f.mutex.Lock()
 			f.needsRewrite = true
 			f.mutex.Unlock()
-			isRunning = ctxtime.Sleep(ctx, retryDelay)
+			// An idle cluster sends no update, and the end of ctx gets one more attempt.
+			ctxtime.Sleep(ctx, retryDelay)
+			select {
+			case f.wakeups <- struct{}{}:
+			default:
+			}
 		}
 	}
 }
