@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 )
@@ -49,4 +50,38 @@ func TestWorkersWithoutProofsRevealARollbackOverAReusedEpoch(t *testing.T) {
 			require.Equal(t, test.expectedRecoveryCount, h.lostCommitsCount)
 		})
 	}
+}
+
+// returnRemovedWorkers removes two of three workers that have the number of an abandoned recovery on their disks, and starts them again.
+func returnRemovedWorkers(t *testing.T, hasProofs bool) *harness {
+	const epochStart, abandonedOffset, offset = 1 << nodeprotocol.EpochShift, 1000, 2000
+	h := newHarness(t, 3)
+	h.commitWithProof()
+	h.beginEpochAt(h.encodeBackup(), 1, offset, false)
+	h.runFor(time.Minute)
+	h.requireEndOfRecovery()
+	proof := h.commitWithProof()
+	h.workers[0].isSilent, h.workers[1].isSilent = true, true
+	h.runFor(50 * h.machine.State().Settings().RepairDelay)
+	for index, former := range h.workers[:2] {
+		require.True(t, h.getRecord(index).IsZero(), "%s is not removed", former.name)
+		h.workers[index] = &scriptedWorker{name: former.name, session: former.session + 1}
+		h.workers[index].findings.StoredArchivedSequence = proof.GetSequence()
+		hello := newHello(epochStart + abandonedOffset)
+		if hasProofs {
+			hello.ArchiveProof = proof
+		}
+		require.NoError(t, h.core.OpenWorkerStream(schedulercore.StreamID(index), former.name, former.name, hello, h.now))
+	}
+	h.runFor(time.Minute)
+	return h
+}
+
+func TestRemovedWorkersOfAnAbandonedRecoveryReportNoRollback(t *testing.T) {
+	require.Zero(t, returnRemovedWorkers(t, true).lostCommitsCount)
+}
+
+func TestRemovedWorkersWithoutProofsReportNoRollback(t *testing.T) {
+	testenv.ExpectFailure(t, "a healthy cluster has started a recovery")
+	require.Zero(t, returnRemovedWorkers(t, false).lostCommitsCount, "a healthy cluster has started a recovery")
 }

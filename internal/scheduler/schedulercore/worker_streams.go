@@ -86,6 +86,10 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 	if report.GetIncarnation() == 0 {
 		// Only the Hello has the number of the earlier sessions.
 		report.Applied = stream.applied
+		if epochStart := c.state.Catalog().EpochStart(); stream.evidence.proof.GetEpochStart() == epochStart {
+			// The worker's disk keeps the first number that it got in this epoch, even one of an abandoned recovery.
+			report.Applied = max(stream.applied, epochStart)
+		}
 	}
 	if report.GetSession() != stream.session {
 		stream.session, stream.incarnation = report.GetSession(), report.GetIncarnation()
