@@ -59,6 +59,8 @@ type workerTracker struct {
 	applied                          uint64
 	isLagging                        bool
 	laggingUntil                     time.Duration
+	// sessionSeenAt is the registration or the latest report of session, even one that awaits a probe.
+	sessionSeenAt time.Duration
 	// offeredBelow is that of the latest report, or zero while it has unrecorded copies.
 	offeredBelow uint64
 	// report is the latest one if it needs operations, until they are applied.
@@ -155,7 +157,7 @@ func (l *leader) observeWorkerStatus(worker placement.Worker, now time.Duration)
 	case tracker == nil:
 		tracker = t.addTracker(worker, now)
 	case tracker.session != worker.Session():
-		tracker.formerSession, tracker.session = tracker.session, worker.Session()
+		tracker.formerSession, tracker.session, tracker.sessionSeenAt = tracker.session, worker.Session(), now
 		tracker.sequence, tracker.report, tracker.reachability = 0, nil, reachability{}
 	case worker.Liveness() != placement.Dead || tracker.liveness == placement.Dead:
 	case tracker.liveness == placement.Suspect || l.state.IsRevoked(worker.Name()):

@@ -17,7 +17,9 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	t := &l.workers
 	tracker := t.byName[report.GetName()]
 	if tracker == nil || tracker.session != report.GetSession() {
-		if report.GetIncarnation() == 0 && (tracker == nil || tracker.formerSession != report.GetSession()) {
+		// The former session may still run, if it was displaced before it had learned its incarnation.
+		isDelayed := tracker != nil && tracker.formerSession == report.GetSession() && now-tracker.sessionSeenAt <= l.settings.SilenceTimeout()
+		if report.GetIncarnation() == 0 && !isDelayed {
 			if !l.awaitsRevocations(now) {
 				t.queueRegistration(report)
 			}
@@ -34,7 +36,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	if report.GetSequence() <= tracker.sequence || l.isDeadAndRevoked(tracker) {
 		return
 	}
-	tracker.sequence = report.GetSequence()
+	tracker.sequence, tracker.sessionSeenAt = report.GetSequence(), now
 	l.detectReturn(tracker, now)
 	l.observeTunnels(tracker, report.GetTunnels(), now)
 	l.probeWorker(tracker, now)
