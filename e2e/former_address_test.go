@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,23 +30,39 @@ func (w workspace) copyClient() string {
 	return path
 }
 
-// startCopyAtFormerAddress replaces the first scheduler, and gives its former address to a copy.
-// It returns the flag of the copy's client.
-func (w workspace) startCopyAtFormerAddress(dev *devCluster) string {
-	w.runCommand("backup cluster.backup")
-	copyConfig, replaced := w.copyClient(), dev.getSchedulers()[0]
+// replaceScheduler starts an empty scheduler at a new address, and returns the former one.
+func (w workspace) replaceScheduler(dev *devCluster, replaced *node) (formerAddress string) {
 	formerAddress, newAddress := getAddress(*replaced), portstest.ReserveAddress(w.t)
 	killNode(w.t, *replaced)
 	require.NoError(w.t, os.RemoveAll(replaced.DataDirectory))
-	w.startNode(replaced, "--listen", newAddress, "--advertise-address", newAddress)
+	replaced.URL, replaced.Command = "https://"+newAddress, removeFlag(replaced.Command, "--peers")
+	var peers []string
+	for _, scheduler := range dev.getSchedulers() {
+		peers = append(peers, scheduler.Name+"="+getAddress(*scheduler))
+	}
+	w.startNode(replaced, "--listen", newAddress, "--advertise-address", newAddress, "--peers", strings.Join(peers, ","))
 	w.waitUntilSchedulersRecover()
+	return formerAddress
+}
+
+// startEmptySchedulersAtFormerAddress replaces the first scheduler, and gives its former address to
+// the schedulers of a future copy. It returns the flag of their client.
+func (w workspace) startEmptySchedulersAtFormerAddress(dev *devCluster) string {
+	w.runCommand("backup cluster.backup")
+	copyConfig := w.copyClient()
+	formerAddress := w.replaceScheduler(dev, dev.getSchedulers()[0])
 	w.putRows(100, 1)
 
 	addresses := []string{formerAddress, portstest.ReserveAddress(w.t), portstest.ReserveAddress(w.t)}
 	for _, scheduler := range w.startSchedulersAt(dev, addresses, func(node) string { return w.t.TempDir() }, "--archive", "file://"+w.t.TempDir()) {
 		waitUntilNodeIsReady(w.t, scheduler)
 	}
-	flag := w.redirectClient(copyConfig, addresses)
+	return w.redirectClient(copyConfig, addresses)
+}
+
+// startCopyAtFormerAddress is startEmptySchedulersAtFormerAddress, and fills them as a copy.
+func (w workspace) startCopyAtFormerAddress(dev *devCluster) string {
+	flag := w.startEmptySchedulersAtFormerAddress(dev)
 	w.runCommand("restore cluster.backup --as-copy --wait=false %s", flag)
 	return flag
 }
@@ -73,7 +90,6 @@ func TestClientDoesNotFollowACopyAtAFormerAddress(t *testing.T) {
 }
 
 func TestClientThatMissedAReplacementDoesNotFollowACopy(t *testing.T) {
-	testenv.ExpectFailure(t, "the idle client has reached the copy")
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
 	idleConfig := w.copyClient()
@@ -83,6 +99,39 @@ func TestClientThatMissedAReplacementDoesNotFollowACopy(t *testing.T) {
 	}
 	_, _, err := w.tryCommand("dataset list --config %s", idleConfig)
 	assert.Error(t, err, "the idle client has reached the copy")
+}
+
+func TestClientThatMissedAReplacementReachesItsClusterBesideACopy(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	idleConfig := w.copyClient()
+	require.NotEqual(t, w.getClusterID(w.startCopyAtFormerAddress(dev)), w.getClusterID(""))
+	w.runCommand("dataset create later --config %s", idleConfig)
+	assert.Contains(t, w.runCommand("dataset list"), "later")
+	assert.Equal(t, w.getClusterID(""), w.getClusterID("--config "+idleConfig))
+}
+
+func TestClientThatMissedTwoReplacementsReachesItsCluster(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	idleConfig := w.copyClient()
+	for _, scheduler := range dev.getSchedulers()[1:] {
+		w.replaceScheduler(dev, scheduler)
+	}
+	assert.Equal(t, w.getClusterID(""), w.getClusterID("--config "+idleConfig))
+}
+
+func TestClientThatMissedAReplacementDoesNotFollowAnUndeclaredCopy(t *testing.T) {
+	testenv.ExpectFailure(t, "the idle client has reached the undeclared copy")
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	idleConfig := w.copyClient()
+	w.getClusterID(w.startEmptySchedulersAtFormerAddress(dev))
+	for _, scheduler := range dev.getSchedulers() {
+		killNode(t, *scheduler)
+	}
+	_, _, err := w.tryCommand("dataset list --config %s", idleConfig)
+	assert.Error(t, err, "the idle client has reached the undeclared copy")
 }
 
 // openClientOfFallback returns a client whose only current address is learnedAddress, and whose fallback is the first scheduler.

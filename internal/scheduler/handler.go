@@ -92,7 +92,7 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	// This precedes each use of a fallback address, including the calls above.
 	mux.HandleFunc(addresslist.ProbePath, s.serveAddressProbe)
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
-	readyServices := s.requireReady(s.announceAddresses(services))
+	readyServices := s.requireReady(s.refuseCallersOfSource(s.announceAddresses(services)))
 	mux.Handle(api.IdentityServiceJoinProcedure, s.acceptOriginEarly(readyServices))
 	mux.Handle("/", readyServices)
 	return mux

@@ -17,7 +17,7 @@
 
 **Open.** Both cases have the same files and the same announcement as a legitimate one.
 
-- A client or node that has not stored the replacement (it was idle, or its directory is read-only) has the former address as a current one. A copy there looks like the replacement of the other two schedulers. `TestClientThatMissedAReplacementDoesNotFollowACopy`.
+- A client or node that has not stored the replacement (it was idle, or its directory is read-only) has the former address as a current one. [A copy now refuses most of these clients](idle-client-follows-copy.md).
 - If a copy takes all three configured addresses, its administrator's files equal the source's, whose `schedulers.json` leads to the source. `TestCopiedCredentialsReachACopyAtAllFormerAddresses`.
 
 **Tests.** `TestClientDoesNotFollowACopyAtAFormerAddress`, `TestFallbackAddressAnswersBeforeItsSchedulerIsReady`, `TestTransportSendsNoRequestToAnotherClusterAtAFallbackAddress`, `TestNodeDialsAFallbackAddressOnlyForItsOwnCluster`.

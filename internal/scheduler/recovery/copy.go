@@ -221,7 +221,7 @@ func (m *Manager) CopyRunningCluster(ctx context.Context, caller pki.Identity) e
 }
 
 func (m *Manager) fillArchiveAsCopy(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, archived *catalog.Catalog) error {
-	archived.BecomeCopy(schedulercore.NewClusterID())
+	archived.BecomeCopy(schedulercore.NewDeclaredCopyClusterID())
 	_, err := m.fillArchive(ctx, recovery, target, head, archived, nil)
 	return err
 }

@@ -13,6 +13,12 @@ import (
 // timeOrderedVersion is that of the UUIDs whose text has the order of their creation.
 const timeOrderedVersion = 7
 
+// copyFlag replaces a random bit of a time-ordered ID, in the byte at copyFlagOffset.
+const (
+	copyFlag       = 1
+	copyFlagOffset = 8
+)
+
 // maxFirstStartDelay is stated in nodeprotocol.LateStartProblem.
 const maxFirstStartDelay = 30 * 24 * time.Hour
 
@@ -26,11 +32,26 @@ func (c *Core) isStartedLate() bool {
 }
 
 // NewClusterID returns a random ID that records its time.
-func NewClusterID() string { return uuid.Must(uuid.NewV7()).String() }
+func NewClusterID() string { return newClusterUUID(0).String() }
+
+// NewDeclaredCopyClusterID is NewClusterID for a copy that no backup has filled.
+func NewDeclaredCopyClusterID() string { return newClusterUUID(copyFlag).String() }
+
+// HasCopyFlag reports whether clusterID is that of a declared copy, of any source.
+func HasCopyFlag(clusterID string) bool {
+	return isTimeOrdered(clusterID) && uuid.MustParse(clusterID)[copyFlagOffset]&copyFlag != 0
+}
+
+// newClusterUUID takes copyFlag or zero.
+func newClusterUUID(flag byte) uuid.UUID {
+	id := uuid.Must(uuid.NewV7())
+	id[copyFlagOffset] = id[copyFlagOffset]&^copyFlag | flag
+	return id
+}
 
 // NewCopyClusterID is NewClusterID for a copy of the cluster sourceID at the snapshot number. IsCopyClusterID recognizes it.
 func NewCopyClusterID(sourceID string, number uint64) string {
-	return encodeSource(uuid.Must(uuid.NewV7()), sourceID, number).String()
+	return encodeSource(newClusterUUID(copyFlag), sourceID, number).String()
 }
 
 // IsCopyClusterID reports whether NewCopyClusterID has returned clusterID for sourceID and number.

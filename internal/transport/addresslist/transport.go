@@ -28,6 +28,8 @@ func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 		return nil, err
 	}
+	request = request.Clone(request.Context()) // A RoundTripper must not modify its argument.
+	request.Header.Set(expectedHeader, strings.Join(t.List.GetCurrent(), ","))
 	response, err := t.Transport.RoundTrip(request)
 	if err == nil {
 		t.List.Learn(request.URL.Host, parseAnnouncement(response), slog.New(slog.DiscardHandler))
@@ -67,5 +69,9 @@ func (l *List) CheckAddress(ctx context.Context, transport http.RoundTripper, ad
 }
 
 func parseAnnouncement(response *http.Response) []string {
-	return strings.FieldsFunc(response.Header.Get(Header), func(character rune) bool { return character == ',' })
+	return parseAddresses(response.Header.Get(Header))
+}
+
+func parseAddresses(text string) []string {
+	return strings.FieldsFunc(text, func(character rune) bool { return character == ',' })
 }

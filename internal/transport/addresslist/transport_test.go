@@ -63,3 +63,23 @@ func TestTransportSendsNoRequestToAnotherClusterAtAFallbackAddress(t *testing.T)
 		})
 	}
 }
+
+func TestExpectsInitialCluster(t *testing.T) {
+	initial := []string{"a", "b", "c"}
+	for name, test := range map[string]struct {
+		dialed, expected, announced string
+		expectedResult              bool
+	}{
+		"a caller of the source":                 {"a", "a,b,c", "a,x,y", true},
+		"one that missed the second replacement": {"n", "n,b,c", "n,x,y", true},
+		"a caller of the copy":                   {"a", "a,x,y", "a,x,y", false},
+		"two replacements in the copy":           {"a", "a,x,y", "a,p,q", false},
+		"a replacement in a clone":               {"a", "a,b,c", "a,b,x", false},
+		"an override with one address":           {"a", "a", "a,x,y", false},
+		"proxies at the initial addresses":       {"a", "a,b,c", "x,y,z", false},
+		"a caller of v0.4.0":                     {"a", "", "a,x,y", false},
+	} {
+		request := &http.Request{Host: test.dialed, Header: http.Header{expectedHeader: {test.expected}}}
+		assert.Equal(t, test.expectedResult, ExpectsInitialCluster(request, parseAddresses(test.announced), initial), name)
+	}
+}
