@@ -11,3 +11,5 @@
 **Cost.** A draining worker downloads one chunk, and its drain waits for that copy's replacement and retention. That is needless if another operator's workers were unusable only briefly.
 
 **Tests.** `TestJoinForEnginesUsesADrainingWorkerAsItsSecondOperator`, `TestJoinRetriesAFailedDownloadOfADrainingWorker`, `TestJoinWithoutEnginesUsesNoDrainingWorker`, `TestJoinDoesNotAwaitTheRetiredPartsOfADrainingOperator`.
+
+**A further hang,** found by an independent tester (a model) of this fix. At a floor of 4, the join awaited a draining holder's operator although that had its copy, so no further copy was assigned and the drain did not end. That operator now counts (`TestWholeCopyOfADrainingWorkerHoldsNoJoin`).

@@ -15,3 +15,5 @@
 **Regression**, found by an independent tester (a model) of these fixes. A returning worker deleted the last routed copy of a version that had been replaced in its absence, because the copy's new record counted as its own substitute. No copy of a replaced version is now dropped early before that version's retention ends. Test: `TestReturningWorkerKeepsACopyWhileItsReplacedVersionIsRetained`.
 
 **Second regression**, a lead of an independent tester (a model) of the core, shown on the planner's harness only. These drops ignored the gateways' running queries, so a scan that began at the end of the retention could lose its only copy. They now wait like any other drop. A version that has left the catalog has no `ReplacedAt`, so its copy waits for every query below the start of the history. At worst, the copy gets the ordinary retention of its new record. Tests: `TestReturningWorkerKeepsAnExpiredCopyUnderAQuery`, `TestReturningWorkerKeepsACopyOutsideTheCatalogUnderAQuery`.
+
+**Regression** of the wait for running queries, found by an independent tester (a model) of it. A crashed gateway keeps its oldest snapshot for a retention, while the start of the history advances, so repeated crashes stopped these deletions again. The bound is now the start at the time of the copy's record (`TestQueryOfALaterVersionKeepsNoCopyOutsideTheCatalog`).

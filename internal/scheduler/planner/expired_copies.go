@@ -21,12 +21,18 @@ type forgottenCopy struct {
 	versionID  uint64
 }
 
+type recordedCopy struct {
+	retiredCopy
+	// historyStart is that at the time of the record. It bounds the unknown ReplacedAt of a version outside the catalog.
+	historyStart uint64
+}
+
 type expiredCopies struct {
 	// forgotten holds the copies whose retention had ended when they lost their records, until they have another.
 	forgotten map[forgottenCopy]bool
 	timers    keyqueue.Timers[forgottenCopy]
 	// recorded holds the new records of copies that need no further retention.
-	recorded   []retiredCopy
+	recorded   []recordedCopy
 	nextStepAt time.Duration
 }
 
@@ -48,17 +54,17 @@ func (c *Collector) trackExpiredCopies(version placement.Version, first uint64) 
 		wasForgotten := c.expired.forgotten[key]
 		delete(c.expired.forgotten, key)
 		if (isOutsideCatalog || wasForgotten) && replica.State() == placement.Retired && replica.Since() >= first {
-			c.expired.recorded = append(c.expired.recorded, retiredCopy{version, replica.Worker(), replica.Since()})
+			c.expired.recorded = append(c.expired.recorded, recordedCopy{retiredCopy{version, replica.Worker(), replica.Since()}, c.state.HistoryStart()})
 		}
 	}
 }
 
-// mayBeRead reports whether a query may need a copy of version that has just been recorded.
+// mayBeRead reports whether a query may need a copy that has just been recorded.
 // Snapshots route a replaced version to every retired copy.
-func (c *Collector) mayBeRead(version placement.Version, step *Step) bool {
+func (c *Collector) mayBeRead(entry recordedCopy, step *Step) bool {
+	version := entry.version
 	if version.Dataset().IsZero() {
-		// Its ReplacedAt is unknown, and at most HistoryStart.
-		return step.OldestReadable != 0 && step.OldestReadable < c.state.HistoryStart()
+		return step.OldestReadable != 0 && step.OldestReadable < entry.historyStart
 	}
 	return isRetainedVersion(version, step.ExpiredNumber) || c.isNeededPart(version, step.ExpiredNumber) || c.isInUse(version, step)
 }
@@ -74,12 +80,12 @@ func (c *Collector) PlanExpiredCopies(step *Step) bool {
 		return false
 	}
 	e.nextStepAt = step.Now + c.state.Settings().SilenceTimeout()
-	e.recorded = slices.DeleteFunc(e.recorded, func(entry retiredCopy) bool {
+	e.recorded = slices.DeleteFunc(e.recorded, func(entry recordedCopy) bool {
 		replica := entry.findReplica()
 		if replica.IsZero() || entry.since <= step.ExpiredNumber {
 			return true
 		}
-		if !step.IsFull() && !c.mayBeRead(entry.version, step) && c.state.CanDrop(entry.version, replica, number) {
+		if !step.IsFull() && !c.mayBeRead(entry, step) && c.state.CanDrop(entry.version, replica, number) {
 			step.Add(&pb.Operation{Kind: placement.OpDrop, Version: entry.version.ID(), Worker: entry.worker.ID(), Incarnation: entry.worker.Incarnation()})
 		}
 		return false

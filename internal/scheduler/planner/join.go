@@ -160,6 +160,7 @@ func (s *selector) mustJoinRepeatOperator(version placement.Version, c *replicaS
 	if !fleet.IsJoining(version) || len(c.holders)+len(c.incoming) >= version.Floor() {
 		return false
 	}
+	operators = append(listOperators(c.drainingHolders), operators...)
 	for worker := range s.State.Workers() {
 		if version.IsJoinAwaiting(worker) && !slices.Contains(operators, worker.Operator()) {
 			return false

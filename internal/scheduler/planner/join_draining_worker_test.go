@@ -14,6 +14,10 @@ import (
 // drainOperatorDuringPut drains the last of operatorCount operators once the parts of a chunk
 // with that floor are assigned, and returns when the chunk is visible.
 func drainOperatorDuringPut(t *testing.T, operatorCount int, hasEngine bool) (h *harness, version placement.Version, draining []placement.Worker) {
+	return drainOperatorsDuringPut(t, operatorCount, 1, hasEngine)
+}
+
+func drainOperatorsDuringPut(t *testing.T, operatorCount, drainedCount int, hasEngine bool) (h *harness, version placement.Version, draining []placement.Worker) {
 	h = newHarness(t)
 	h.SetFloor(uint32(operatorCount))
 	h.SetSetting("pause_rebalance", "true")
@@ -24,7 +28,7 @@ func drainOperatorDuringPut(t *testing.T, operatorCount int, hasEngine bool) (h 
 		}
 		registration := &pb.Registration{Name: name, Operator: fmt.Sprint("operator-", index%operatorCount), Session: 1, Spec: spec}
 		h.RunCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration})
-		if worker := h.Connect(h.WorkerByName(name)); index%operatorCount == operatorCount-1 {
+		if worker := h.Connect(h.WorkerByName(name)); index%operatorCount >= operatorCount-drainedCount {
 			draining = append(draining, worker)
 		}
 	}
@@ -92,4 +96,11 @@ func TestJoinDoesNotAwaitTheRetiredPartsOfADrainingOperator(t *testing.T) {
 	})
 	require.Len(t, listWorkers(version, placement.Listed), 3)
 	require.Equal(t, 2, version.CountOperators(func(replica placement.Replica) bool { return replica.State() == placement.Listed }))
+}
+
+func TestWholeCopyOfADrainingWorkerHoldsNoJoin(t *testing.T) {
+	h, version, draining := drainOperatorsDuringPut(t, 4, 3, true)
+	h.runUntil(40, func() bool { return countWholeCopies(version, draining) > 0 })
+	h.addCurrentWorkers(1, "", 10*chunkSize, 100)
+	h.runUntil(400, func() bool { return !version.HasParts() && countWholeCopies(version, draining) == 0 })
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 )
@@ -64,4 +65,28 @@ func TestReturningWorkerKeepsACopyOutsideTheCatalogUnderAQuery(t *testing.T) {
 	h.setLivenesses(holders, placement.Dead)
 	h.runUntil(100, func() bool { return h.Version(versionID).IsZero() })
 	h.requireDropOnlyAfterTheQuery(h.returnWithCopy(holders[0], versionID), holders[0])
+}
+
+func TestQueryOfALaterVersionKeepsNoCopyOutsideTheCatalog(t *testing.T) {
+	h := newHarness(t)
+	holders := h.AddWorkers(7, 10*chunkSize)[:3]
+	expireVersion := func(version placement.Version) {
+		versionID := version.ID()
+		h.runUntil(100, func() bool { return h.Version(versionID).IsZero() || version.Phase() == catalog.Expired })
+	}
+	first := h.AddVisible(0, 10, chunkSize, holders...)
+	firstID, change := first.ID(), h.Put(h.NewChunk(0, 10, chunkSize))
+	second := change.Adds()[0]
+	h.runUntilVisible(20, change)
+	h.setLivenesses(holders, placement.Dead)
+	h.runUntil(100, func() bool { return h.Version(firstID).IsZero() })
+	h.runUntilVisible(20, h.Put(h.NewChunk(0, 10, chunkSize)))
+	// A crashed gateway keeps this number for a retention.
+	h.oldestReadable = second.ReplacedAt() - 1
+	h.runCycles(int(h.Retention().Seconds()) - 5)
+	returned := h.returnWithCopy(holders[0], firstID)
+	expireVersion(second)
+	require.Less(t, h.oldestReadable, h.HistoryStart())
+	h.dropExpiredCopies()
+	require.Equal(t, placement.Dropping, placementtest.GetReplicaState(returned, holders[0]))
 }
