@@ -52,8 +52,11 @@ func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, 
 	restoreBackup := call.rollBackDatasets
 	if rollback.Backup.ClusterID() != m.driver.GetClusterID() {
 		restoreBackup = call.replaceCluster
+		// A new cluster is ready before the first write of its archive, which the fill reads.
+		m.waitForCore(ctx, func(core *schedulercore.Core) bool { return core.GetArchivedSequence() > 0 })
 	} else {
-		m.waitUntilNodesAreHeard(ctx)
+		// A recovery that needs no administrator refuses calls until it has heard the nodes.
+		m.waitForCore(ctx, func(core *schedulercore.Core) bool { return core.CheckArchiveIsCurrent() == nil })
 	}
 	response, err := restoreBackup(ctx)
 	if err != nil {
@@ -63,14 +66,14 @@ func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, 
 	return response, nil
 }
 
-// waitUntilNodesAreHeard outlasts the refusals of a recovery that needs no administrator, because a client cannot repeat a restore.
-func (m *Manager) waitUntilNodesAreHeard(ctx context.Context) {
+// waitForCore outlasts a brief obstacle, because a client cannot repeat a restore.
+func (m *Manager) waitForCore(ctx context.Context, isReady func(*schedulercore.Core) bool) {
 	ctx, cancel := context.WithTimeout(ctx, m.process.GetSettings().WitnessLease())
 	defer cancel()
 	ctxtime.Poll(ctx, archiveReferenceInterval, func() bool {
 		view := m.driver.Lock()
 		defer view.Unlock()
-		return view.Core.CheckArchiveIsCurrent() == nil
+		return isReady(view.Core)
 	})
 }
 
