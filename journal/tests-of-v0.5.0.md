@@ -1,6 +1,6 @@
 # Tests that changed with v0.5.0, and leads that remain
 
-Independent testers (models) read the changes of the first two sections. Nobody else has read those of the third.
+Independent testers (models) read the changes of the first three sections, except where the third says otherwise. [known-issues-of-v0.5.0](known-issues-of-v0.5.0.md) has the state of each open bug.
 
 ## Looser
 
@@ -48,14 +48,21 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 - The second archive write: `TestRecoveryKeepsTheBaseOfAnUnarchivedPublication`, `TestChecksCanFail`, `TestTruncatedArchiveIsRefusedUntilItIsReplaced`, `TestSimulatorPredictsTheThreeSiteRun` (a second case).
 - `TestFillWaitsForDownloadsWhileTheyProgress` asserted a defect, and now forbids it. `TestFirstDownloadOfAFillOutlastsNoGatewayLease` asserts the renewal itself. Both `TestShortGraceWindow...` tests run five seeds. `TestNamedFailuresDoNotOccurAtFullSize` has a run that can exceed its bound.
 
-## Not yet read by another
+## Later changes
+
+A reviewer (a model) confirmed the first six items one by one, most by a planted fault.
 
 - `waitForEpoch` takes a status without a leader for "not yet", with the same condition and timeout. It had failed at a load average of 370.
 - `TestTokensAreCreatedOffline` and `TestTokenExpires` name listeners of their own, because `--ttl` now dials.
 - `TestIncompletePartsAreDeletedOnFullDisks`, an expected failure, changed its seeds when fewer archive writes gave the former two another course. It then moved to the planner's harness, where it needs no seed.
 - Tests that were added with a fix of this release, and followed its undoing: three tests of `snapshot=N` across a recovery are deleted, and `TestRecoveryRevivesNoExpiredSnapshot` and `TestSnapshotsOfEarlierEpochsAreExactOrRefused` no longer require a readable earlier epoch. Two tests of renewals in a fill are deleted, and `TestFillRenewsNoLeaseOfAnOutdatedGateway` and `TestRebootRenewsNoLeaseOnceAFillMayHavePublished` keep only their refusals. Expected failures show both bugs.
-- `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot` and `TestQueryOfAVersionOutsideTheHistoryIsReported` keep their queries running, because an ended one now releases its copies.
+- `TestCopiesOutlastEveryAcceptedQueryOfAnExactSnapshot` and `TestQueryOfAVersionOutsideTheHistoryIsReported` keep their queries running, because an ended one now releases its copies. The former then no longer detected its bug, and now checks a copy that its query does not hold open.
 - The restored cases of `TestDownloadFromAPeerKeepsBothBudgets`, `TestEngineAnswers`, `TestThirdEngineAnswersAfterTwoStallOrBreak`, `TestRefusedReadFailsAnAudit` and `TestScanWithoutKeepAliveMarkersOutlastsTheStallTimeoutOfACopy`; `checkJoins` and `mayHaveLostLease` of `e2e/history`.
+- The benchmark's disk scanner counts a partial file's written bytes instead of its size. A tester confirmed that it rejects a planted excess.
+- `joinWithTokenOfSlowClock` is narrower: it gives two schedulers' addresses, and its former input is an expected failure.
+- `TestWorkersWithoutProofsRevealARollbackToTheTimeOfAFill` and `commitAfterFill` return the sequence that a heartbeat announced, as real nodes do. Their former inputs are expected failures.
+- `TestIncompletePartsAreDeletedOnFullDisks` moved from a seed of the simulator to the planner's harness. A tester saw that the seed had complete parts, so `TestCompletePartsAreDeletedOnFullDisks` was added, which nobody else has read.
+- `TestOverviewShowsNoCountThatANewLeaderHasYetToComplete` expects a reworded text. `startCopyAtFormerAddress` gives the replacement the current `--peers`.
 
 ## Still eased
 
@@ -64,7 +71,7 @@ Independent testers (models) read the changes of the first two sections. Nobody 
 - No test demands that a scan without keep-alive markers outlasts 100 attempt timeouts between two rows. Such a client sees the same as in `TestSilentScanEndsIfOnlyOtherGatewaysAreHealthy`, which demands the opposite.
 - `TestPublicationWaitsForTheCommitteeAtMostOneLease` asserts the wait that `TestPublicationWaitsForNoSilentHalfOfTheWorkers` calls a known issue. Without it, the silent half could prove a rewound leader.
 - The open-loop speed rules are only logged under load. The simulator has detours only through schedulers.
-- `fleet-1000-peak` has no comparison of the releases on unpartitioned cores, and the power loss has no run with and without mirrors on one build.
+- `fleet-1000-peak` has no comparison of the releases on unpartitioned cores. The power loss ran [with and without a mirror](three-sites.md) only at a reduced scale.
 
 ## Unexplained failures
 
@@ -74,13 +81,15 @@ At a load average of about 275, three histories of one run had `stale_snapshot` 
 
 `TestParquetExamplesPrintExactRowsOrFail` exceeded its 2 minutes once, at a load average of 370.
 
+`TestLargeSubmissionSurvivesLeaderChanges` failed once in eight runs, at a load average of up to 350, with "the answer is not yet durable". A deposed leader gives that transient error if the archive needs over 2 s, as in v0.4.0, and the test's call is not repeated.
+
 ## Leads, only read
 
-- After a rollback to the time of a fill, the first worker that reports ends the wait, even a new one.
-- A correction whose replaced rows nobody could count was pending after 100 cycles, although the manual fails it after 30 (seen twice). Opaque bytes that replace JSON Lines are compared only by size. The first is [fixed](bugs/paused-holders-delay-failed-correction.md). The second repeats, but only if the publisher or the dataset states the format `opaque`, whose bytes have no rows. A further flag would break the programs that publish so, and the manual now states the rule.
-- After a link failure, a second run of an engine on the same worker may end an answer at the bytes already sent. The client leaves a plain answer with a `Content-Length` after 30 s of silence, although its gateway waits for 2 minutes.
-- Ordinary repairs may give scarce space to further copies before first ones. A trickling join can hold a correction. Frequent failovers may starve drains.
-- A wrong `--config` could make a copy of a cluster that v0.3.0 created, while its nodes are down.
+- Opaque bytes that replace JSON Lines are compared only by size. That needs the stated format `opaque`, and the manual has the rule.
+- Ordinary repairs may give scarce space to further copies before first ones. A trickling join can hold a correction. A drain still starves under corrections if every third leader runs v0.4.0 (seen once).
+- A revert within the retention succeeds although its object is missing. After `recover`, `restore --force` skips chunks that only workers hold.
+- A joiner that loses its disk may stay complete at gateways. `worker leave` once exited with status 0 around a dead worker's return, while `node list` then showed three copies.
+- A declared copy whose store is still empty may follow its source's seal.
 - A leader that alone is cut off from the workers takes 6 s for each change (seen once), and its probes may not keep up with 2,000 workers.
 - On workers limited to 200 kB/s, a scan took 1.7 times as long as with v0.4.0 (one comparison).
 - Ended alerts return while no scheduler leads.

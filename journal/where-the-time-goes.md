@@ -51,3 +51,4 @@ The fixes cost a correction about 30 ms, all before its last download. I did not
 | v0.4.0 | 2.76; 2.90; 2.98 | 212; 215; 210 | 1.22; 1.18; 1.23 |
 | 1d386a90 | 2.79; 2.82; 3.12 | 213; 215; 210 | 1.22; 1.18; 1.23 |
 | 92808a76, which archives a publication before gateways get it | 3.00; 3.06; 3.61 | 213; 219; 210 | 1.22; 1.18; 1.23 |
+| d80f6d58 | 2.98; 3.05; 3.62 | 213; 218; 210 | 1.22; 1.18; 1.23 |
