@@ -1,7 +1,11 @@
 package e2e
 
 import (
+	"fmt"
+	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
@@ -163,13 +168,52 @@ func TestDiskOfAnUnfinishedRecoveryRevealsARollback(t *testing.T) {
 	w.assertRollbackIsReported()
 }
 
+func TestDiskKeepsTheCallsThatItsUnfinishedRecoveryHasAcknowledged(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(3, 1, "heartbeat_interval=500ms")
+	schedulers, store := dev.getSchedulers(), t.TempDir()
+	holderIndex := slices.IndexFunc([]string{"worker-1", "worker-2", "worker-3"}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(dev.getNode(name).DataDirectory, "chunks", w.listChunks()[0].SHA256))
+		return err == nil
+	})
+	holder := dev.getNode(fmt.Sprint("worker-", holderIndex+1))
+	w.restartWithArchive(schedulers, store)
+	w.waitUntilSchedulersRecover()
+	dev.killSchedulers(t)
+	require.NoError(t, copyDisk(store))
+
+	// The recovery waits for the holder, and admits calls once the other workers have reported.
+	killNode(t, holder)
+	w.startSchedulers(schedulers, keepDisk)
+	waitUntil(t, "the call is acknowledged", func() bool {
+		_, _, err := w.tryCommand("dataset create acknowledged")
+		return err == nil
+	})
+	w.waitUntilStatusNames("; 0 records")
+	w.waitUntilSchedulersRecover()
+	require.True(t, w.getStatus().Restoring, "the recovery has ended")
+	dev.killSchedulers(t)
+
+	require.NoError(t, rollBackDisk(store))
+	w.startNode(&holder)
+	w.startSchedulers(schedulers[:2], os.RemoveAll)
+	w.waitForEpoch(2)
+	w.startSchedulers(schedulers[2:], keepDisk)
+	waitUntilDiskRefusesSeal(t, schedulers[2], "has acknowledged changes")
+}
+
 func TestDiskOfAnAbandonedRecoveryJoinsALaterEpoch(t *testing.T) {
+	testenv.ExpectFailure(t, "the disk refuses the seal")
 	w := newWorkspace(t)
 	schedulers := w.reuseEpochOfUnfinishedRecovery(nil)
 	w.rebootSchedulers(schedulers[:2], keepDisk)
 	w.recoverWithoutWorkers()
 	w.startSchedulers(schedulers[2:], keepDisk)
-	waitUntilNodeIsReady(t, *schedulers[2])
+	waitUntil(t, "the third scheduler is ready", func() bool {
+		status, body := fetchMonitoring(*schedulers[2], "/readyz")
+		require.NotContains(t, body, "has acknowledged changes", "the disk refuses the seal")
+		return status == http.StatusOK
+	})
 	w.runCommand("dataset create later")
 	assert.EqualValues(t, 2, nodeprotocol.GetEpoch(w.getStatus().Snapshot))
 }

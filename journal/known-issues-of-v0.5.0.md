@@ -2,23 +2,24 @@
 
 Each row of the README's known issues is named by its position and its first test. `grep -rl TEST journal/bugs` finds its note. The labels are a model's. "Not tried" includes a fix that was rejected without a build, and the remainder of a bug that was otherwise fixed. No argument against a fix was checked as a proof.
 
-## Tried and failed (15)
+## Tried and failed (16)
 
 - 8: `TestExtendedLeasesProveNoLeaderOfAnAbandonedBranch`
 - 9: `TestReturningWorkerStopsAClusterThatAWrongArchiveHasStarted`
 - 20: `TestFirstDownloadOfAFillOutlastsNoGatewayLease`
-- 31: `TestRefusedReadFailsAnAudit`
-- 32: `TestLatePacketsOfAnAbandonedRangeFitTheBudget`
-- 34: `TestIncompletePartsAreDeletedOnFullDisks`
-- 40: `TestTricklingOrStalledEngineIsOvertaken`
-- 42: `TestEngineAnswerOutlastsABreakAfterItsLastByte`
-- 43: `TestRecoveryKeepsTheSnapshotsOfTheRetention`
-- 47: `TestRepeatedRecoveriesPostponeNoDeletionOfASurplusCopy`
-- 51: `TestColumnOfNullsIsNoSchemaChange`
-- 52: `TestOverloadLeavesTimeToRenewTheLease`
-- 56: `TestStallOfAllDisksBeyondRepairDelaysDuplicatesNoDownload`
-- 57: `TestTemporaryExcessOfHalfTheCapacityIsServed`
-- 58: `TestRefusalsEndWithinASecondOfAnOutageWithoutSpareCapacity`
+- 30: `TestDiskOfAnAbandonedRecoveryJoinsALaterEpoch`
+- 32: `TestRefusedReadFailsAnAudit`
+- 33: `TestLatePacketsOfAnAbandonedRangeFitTheBudget`
+- 35: `TestIncompletePartsAreDeletedOnFullDisks`
+- 41: `TestTricklingOrStalledEngineIsOvertaken`
+- 43: `TestEngineAnswerOutlastsABreakAfterItsLastByte`
+- 44: `TestRecoveryKeepsTheSnapshotsOfTheRetention`
+- 48: `TestRepeatedRecoveriesPostponeNoDeletionOfASurplusCopy`
+- 52: `TestColumnOfNullsIsNoSchemaChange`
+- 53: `TestOverloadLeavesTimeToRenewTheLease`
+- 57: `TestStallOfAllDisksBeyondRepairDelaysDuplicatesNoDownload`
+- 58: `TestTemporaryExcessOfHalfTheCapacityIsServed`
+- 59: `TestRefusalsEndWithinASecondOfAnOutageWithoutSpareCapacity`
 
 ## Argued to have no fix (15)
 
@@ -32,11 +33,11 @@ Each row of the README's known issues is named by its position and its first tes
 - 19: `TestRecoveryPublishesNoCorrectionWithoutAHolder`
 - 21: `TestLeasesOutlastTheLossOfMostVotesInAnArchiveOutage`
 - 27: `TestRangeOfALargeZipTableNeedsNoDownloadFromWorkersOfTheRelease`
-- 37: `TestEngineQueryNeedsNoLeaderAfterTwoJoinersFail`
-- 39: `TestSnapshotListsTheOnlyWholeCopyAfterALostJoin`
-- 44: `TestRecoveryKeepsTheBaseOfAPublicationAtTheStartOfAnArchiveOutage`
-- 50: `TestAppendBetweenMergedDeletionsIsAccepted`
-- 54: `TestDrainEndsWithOneRemainingOperator`
+- 38: `TestEngineQueryNeedsNoLeaderAfterTwoJoinersFail`
+- 40: `TestSnapshotListsTheOnlyWholeCopyAfterALostJoin`
+- 45: `TestRecoveryKeepsTheBaseOfAPublicationAtTheStartOfAnArchiveOutage`
+- 51: `TestAppendBetweenMergedDeletionsIsAccepted`
+- 55: `TestDrainEndsWithOneRemainingOperator`
 
 ## Not tried (28)
 
@@ -56,15 +57,15 @@ Each row of the README's known issues is named by its position and its first tes
 - 26: `TestIdleClientReachesSchedulersThatReturnedToTheirFirstAddresses`
 - 28: `TestIsolatedReleasedGatewayIsServedWithinTheGraceWindow`
 - 29: `TestWorkerWithTheEpochOfAnAbandonedRecoveryRejoins`
-- 30: `TestPublicationWaitsForNoWorkerThatLeftBetweenTwoOutages`
-- 33: `TestFirstErrorResponsesStayWithinTheBudget`
-- 35: `TestRestoreTakesStepsIfNoPackingOfItsCopiesFits`
-- 36: `TestOverlappingAppendsStarveNoLargerChunkUnderAnOriginBudget`
-- 38: `TestCutOffGatewayDoesNotWaitForACancelledJoin`
-- 41: `TestLongEngineReadsOutlastAHangingEngine`
-- 45: `TestRecoveryStartsNoFinishedMigrationIfItsLeaderStops`
-- 46: `TestFullFileOriginArchivesALargeImportBeforeACollection`
-- 48: `TestDryRunRefusesACorrectionThatLosesTheRowsOfAnOverwrittenObject`
-- 49: `TestCorrectionReadsNoWholeParquetObjectIfItsHoldersAreSlow`
-- 53: `TestShortGraceWindowKeepsGatewaysFreshOnASlowNetwork`
-- 55: `TestPublicationWaitsForNoSilentHalfOfTheWorkers`
+- 31: `TestPublicationWaitsForNoWorkerThatLeftBetweenTwoOutages`
+- 34: `TestFirstErrorResponsesStayWithinTheBudget`
+- 36: `TestRestoreTakesStepsIfNoPackingOfItsCopiesFits`
+- 37: `TestOverlappingAppendsStarveNoLargerChunkUnderAnOriginBudget`
+- 39: `TestCutOffGatewayDoesNotWaitForACancelledJoin`
+- 42: `TestLongEngineReadsOutlastAHangingEngine`
+- 46: `TestRecoveryStartsNoFinishedMigrationIfItsLeaderStops`
+- 47: `TestFullFileOriginArchivesALargeImportBeforeACollection`
+- 49: `TestDryRunRefusesACorrectionThatLosesTheRowsOfAnOverwrittenObject`
+- 50: `TestCorrectionReadsNoWholeParquetObjectIfItsHoldersAreSlow`
+- 54: `TestShortGraceWindowKeepsGatewaysFreshOnASlowNetwork`
+- 56: `TestPublicationWaitsForNoSilentHalfOfTheWorkers`

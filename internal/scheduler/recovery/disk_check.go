@@ -125,7 +125,7 @@ func (m *Manager) checkSealHasRecords(ctx context.Context, found *archive.Archiv
 		return err
 	}
 	number, relation := disk.Catalog().LastNumber(), compareBranches(disk, archived)
-	if relation == branchAbandoned || precedesLastLoss(number, disk.Catalog(), archived) {
+	if precedesLastLoss(number, disk.Catalog(), archived) {
 		return nil
 	}
 	if relation == branchDiverged {

@@ -44,7 +44,7 @@ type branchRelation int
 const (
 	// branchUndecided is for a disk in one of the archive's own epochs, and for one that no epoch end covers.
 	branchUndecided branchRelation = iota
-	// branchAbandoned means that the archive lacks only the disk's unfinished recoveries, which have published nothing.
+	// branchAbandoned means that the archive lacks only the disk's unfinished recoveries, which have published nothing. They may have acknowledged calls.
 	branchAbandoned
 	// branchDiverged means that the archive lacks a recovery that the disk has ended, or the records before its unfinished ones.
 	branchDiverged
