@@ -42,6 +42,19 @@ Loads and repairs are within twice their limit. Corrections and the queries' tai
 
 The fixes cost a correction about 30 ms, all before its last download. I did not isolate which fix does.
 
+The same command then ran d80f6d58, which also archives each publication before gateways get it:
+
+| run | build | correction p50; p99, s | last download, ms | query p50; p99, ms | failed queries | schedulers' cores | wait for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | v0.4.0 | 0.142; 0.256 | 45 | 1.22; 27.6 | 0 | 1.00 | 13 |
+| 2 | d80f6d58 | 0.176; 0.557 | 86 | 1.18; 45.6 | 0 | 1.16 | 5 |
+| 3 | v0.4.0 | 0.144; 0.285 | 47 | 1.26; 20.8 | 0 | 1.01 | 21 |
+| 4 | d80f6d58 | 0.391; 55.5 | 230 | 4.48; 10,000 | 159,521 | 1.34 | 1,256 |
+| 5 | v0.4.0 | 0.170; 0.537 | 65 | 1.91; 84.6 | 0 | 1.00 | 698 |
+| 6 | d80f6d58 | 0.277; 15.1 | 132 | 3.87; 414 | 0 | 1.20 | 1,068 |
+
+No run had a violation or a wrong answer. The host was contended from run 4 on, and 330 and 120 worker threads waited for the disk in runs 4 and 6, against 1 to 6 otherwise. All failures of run 4 count as avoidable. Whether the host alone caused them is not known.
+
 ## The cost of v0.5.0 in the simulator
 
 `chunksched sim` ran `three-sites` with seeds 1 to 3, cut to 40 minutes, with the partition at minute 20. No run had a violation or an avoidable failure.

@@ -20,7 +20,7 @@ The refusal has the code `unavailable` and no announcement, so the client learns
 - A copy refuses a caller that shares two addresses with it. One replacement would then strand every client of a copy that has its source's addresses in another network.
 - The client stores a cluster ID. It has none before its first call or in a read-only directory, and a fill changes the ID.
 
-**Cost.** One header for each request. A copy that has had an address from `init` refuses its own clients that miss two replacements, until their `client.yaml` is updated. The error says so.
+**Cost.** One header for each request. A copy that has had an address from `init` refuses its own clients that miss two replacements, until their `client.yaml` is updated. The error says so. An independent tester (a model) saw the same for join tokens, and for a cluster that a copy's backup has filled, which inherits the bit.
 
 **Open.** A caller that has missed the replacement still follows in these cases:
 
