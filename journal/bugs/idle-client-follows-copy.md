@@ -27,6 +27,7 @@ The refusal has the code `unavailable` and no announcement, so the client learns
 - It calls before the copy is declared. Empty schedulers that wait for `restore --as-copy` are an ordinary new cluster. `TestClientThatMissedAReplacementDoesNotFollowAnUndeclaredCopy`.
 - The copy has two of its addresses, or none of its other addresses is from `init`.
 - It is of v0.4.0, or it is the control stream of a node. Neither sends the header.
+- It lists the schedulers or calls `recover`, which precede the refusal. An independent tester (a model) saw `status` show the copy's schedulers while the source was down.
 
 `TestCopiedCredentialsReachACopyAtAllFormerAddresses` has no fix in the client. The copy's administrator and the source's have identical files, and expect different clusters. The source receives the same request from both.
 

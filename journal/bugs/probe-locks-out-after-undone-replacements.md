@@ -11,3 +11,5 @@
 **Open.** Without a new flag, `schedulers.json` must be deleted, as the error says. A copy that has taken all three first addresses gives the same announcement to the same files, and would acknowledge the source's changes, so the refusal stays. `TestIdleClientReachesSchedulersThatReturnedToTheirFirstAddresses`.
 
 **Test.** `TestNewSchedulersFlagReplacesTheLearnedAddresses`.
+
+An independent tester (a model) saw that a new `--schedulers` helps only while it is given, because the ignored record stays in the file, and not at all with a file of v0.4.0. Deleting the file remains the remedy.
