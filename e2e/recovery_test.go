@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 )
@@ -355,6 +357,20 @@ func TestRewindWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
 				requireRevision(t, gateway, 1)
 			})
 		}
+	}
+}
+
+func TestRewoundLeaderAnswersNoEarlierSnapshot(t *testing.T) {
+	testenv.ExpectFailure(t, "the number precedes a visible change")
+	w := newWorkspace(t)
+	dev, rewindMachines := w.startRewindableCluster()
+	visibleNumber := w.getStatus().Snapshot
+	w.rewindWithoutArchive(dev, rewindMachines, removeArchiveProof)
+	w.getStatus()
+	if output, _, err := w.tryCommand("snapshot"); err == nil {
+		number, err := strconv.ParseUint(strings.TrimSpace(output), 10, 64)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, number, visibleNumber, "the number precedes a visible change")
 	}
 }
 

@@ -6,20 +6,20 @@ Each row of the README's known issues is named by its position and its first tes
 
 - 8: `TestExtendedLeasesProveNoLeaderOfAnAbandonedBranch`
 - 9: `TestReturningWorkerStopsAClusterThatAWrongArchiveHasStarted`
-- 20: `TestFirstDownloadOfAFillOutlastsNoGatewayLease`
-- 30: `TestDiskOfAnAbandonedRecoveryJoinsALaterEpoch`
-- 32: `TestRefusedReadFailsAnAudit`
-- 33: `TestLatePacketsOfAnAbandonedRangeFitTheBudget`
-- 35: `TestIncompletePartsAreDeletedOnFullDisks`
-- 41: `TestTricklingOrStalledEngineIsOvertaken`
-- 43: `TestEngineAnswerOutlastsABreakAfterItsLastByte`
-- 44: `TestRecoveryKeepsTheSnapshotsOfTheRetention`
-- 48: `TestRepeatedRecoveriesPostponeNoDeletionOfASurplusCopy`
-- 52: `TestColumnOfNullsIsNoSchemaChange`
-- 53: `TestOverloadLeavesTimeToRenewTheLease`
-- 57: `TestStallOfAllDisksBeyondRepairDelaysDuplicatesNoDownload`
-- 58: `TestTemporaryExcessOfHalfTheCapacityIsServed`
-- 59: `TestRefusalsEndWithinASecondOfAnOutageWithoutSpareCapacity`
+- 21: `TestFirstDownloadOfAFillOutlastsNoGatewayLease`
+- 31: `TestDiskOfAnAbandonedRecoveryJoinsALaterEpoch`
+- 33: `TestRefusedReadFailsAnAudit`
+- 34: `TestLatePacketsOfAnAbandonedRangeFitTheBudget`
+- 36: `TestIncompletePartsAreDeletedOnFullDisks`
+- 42: `TestTricklingOrStalledEngineIsOvertaken`
+- 44: `TestEngineAnswerOutlastsABreakAfterItsLastByte`
+- 45: `TestRecoveryKeepsTheSnapshotsOfTheRetention`
+- 49: `TestRepeatedRecoveriesPostponeNoDeletionOfASurplusCopy`
+- 53: `TestColumnOfNullsIsNoSchemaChange`
+- 54: `TestOverloadLeavesTimeToRenewTheLease`
+- 58: `TestStallOfAllDisksBeyondRepairDelaysDuplicatesNoDownload`
+- 59: `TestTemporaryExcessOfHalfTheCapacityIsServed`
+- 60: `TestRefusalsEndWithinASecondOfAnOutageWithoutSpareCapacity`
 
 ## Argued to have no fix (15)
 
@@ -29,17 +29,17 @@ Each row of the README's known issues is named by its position and its first tes
 - 6: `TestTwoRecoveriesBelowCommandVersion5IssueDifferentNumbers`
 - 12: `TestWorkersWithoutProofsRevealARollbackToAFillAfterAFurtherLoss`
 - 14: `TestRollbackToAFillIsRefusedAfterASecondFillOnAnEarlierClock`
-- 17: `TestVerySlowClockWithoutAMajorityRefusesExpiredCredentials`
-- 19: `TestRecoveryPublishesNoCorrectionWithoutAHolder`
-- 21: `TestLeasesOutlastTheLossOfMostVotesInAnArchiveOutage`
-- 27: `TestRangeOfALargeZipTableNeedsNoDownloadFromWorkersOfTheRelease`
-- 38: `TestEngineQueryNeedsNoLeaderAfterTwoJoinersFail`
-- 40: `TestSnapshotListsTheOnlyWholeCopyAfterALostJoin`
-- 45: `TestRecoveryKeepsTheBaseOfAPublicationAtTheStartOfAnArchiveOutage`
-- 51: `TestAppendBetweenMergedDeletionsIsAccepted`
-- 55: `TestDrainEndsWithOneRemainingOperator`
+- 18: `TestVerySlowClockWithoutAMajorityRefusesExpiredCredentials`
+- 20: `TestRecoveryPublishesNoCorrectionWithoutAHolder`
+- 22: `TestLeasesOutlastTheLossOfMostVotesInAnArchiveOutage`
+- 28: `TestRangeOfALargeZipTableNeedsNoDownloadFromWorkersOfTheRelease`
+- 39: `TestEngineQueryNeedsNoLeaderAfterTwoJoinersFail`
+- 41: `TestSnapshotListsTheOnlyWholeCopyAfterALostJoin`
+- 46: `TestRecoveryKeepsTheBaseOfAPublicationAtTheStartOfAnArchiveOutage`
+- 52: `TestAppendBetweenMergedDeletionsIsAccepted`
+- 56: `TestDrainEndsWithOneRemainingOperator`
 
-## Not tried (28)
+## Not tried (29)
 
 - 1: `TestClientThatMissedAReplacementDoesNotFollowAnUndeclaredCopy`
 - 3: `TestCopyWithAReplacedPeersFormerAddressDoesNotAdvertiseItsSource`
@@ -48,24 +48,25 @@ Each row of the README's known issues is named by its position and its first tes
 - 11: `TestNewWorkerEndsNoRecoveryAfterARollbackToAFill`
 - 13: `TestWorkersWithoutProofsRevealARollbackToBetweenTwoFills`
 - 15: `TestReleasedGatewayReadsFromAHolderThatMissedARecovery`
-- 16: `TestSourceWhoseNodesStoppedBeforeTheUpgradeRefusesToBecomeACopy`
-- 18: `TestSlowLocalClockWithOneAddressDecidesNoClusterTime`
-- 22: `TestLeasesOutlastALongStopOfAllWorkersTogetherWithTheArchive`
-- 23: `TestSequenceWithoutAKnownTagStopsNoRecovery`
-- 24: `TestRemovedWorkersWithoutProofsReportNoRollback`
-- 25: `TestIdleClientUsesFallbackAddressesAfterReplacementsInAPeerNetwork`
-- 26: `TestIdleClientReachesSchedulersThatReturnedToTheirFirstAddresses`
-- 28: `TestIsolatedReleasedGatewayIsServedWithinTheGraceWindow`
-- 29: `TestWorkerWithTheEpochOfAnAbandonedRecoveryRejoins`
-- 31: `TestPublicationWaitsForNoWorkerThatLeftBetweenTwoOutages`
-- 34: `TestFirstErrorResponsesStayWithinTheBudget`
-- 36: `TestRestoreTakesStepsIfNoPackingOfItsCopiesFits`
-- 37: `TestOverlappingAppendsStarveNoLargerChunkUnderAnOriginBudget`
-- 39: `TestCutOffGatewayDoesNotWaitForACancelledJoin`
-- 42: `TestLongEngineReadsOutlastAHangingEngine`
-- 46: `TestRecoveryStartsNoFinishedMigrationIfItsLeaderStops`
-- 47: `TestFullFileOriginArchivesALargeImportBeforeACollection`
-- 49: `TestDryRunRefusesACorrectionThatLosesTheRowsOfAnOverwrittenObject`
-- 50: `TestCorrectionReadsNoWholeParquetObjectIfItsHoldersAreSlow`
-- 54: `TestShortGraceWindowKeepsGatewaysFreshOnASlowNetwork`
-- 56: `TestPublicationWaitsForNoSilentHalfOfTheWorkers`
+- 16: `TestRewoundLeaderAnswersNoEarlierSnapshot`
+- 17: `TestSourceWhoseNodesStoppedBeforeTheUpgradeRefusesToBecomeACopy`
+- 19: `TestSlowLocalClockWithOneAddressDecidesNoClusterTime`
+- 23: `TestLeasesOutlastALongStopOfAllWorkersTogetherWithTheArchive`
+- 24: `TestSequenceWithoutAKnownTagStopsNoRecovery`
+- 25: `TestRemovedWorkersWithoutProofsReportNoRollback`
+- 26: `TestIdleClientUsesFallbackAddressesAfterReplacementsInAPeerNetwork`
+- 27: `TestIdleClientReachesSchedulersThatReturnedToTheirFirstAddresses`
+- 29: `TestIsolatedReleasedGatewayIsServedWithinTheGraceWindow`
+- 30: `TestWorkerWithTheEpochOfAnAbandonedRecoveryRejoins`
+- 32: `TestPublicationWaitsForNoWorkerThatLeftBetweenTwoOutages`
+- 35: `TestFirstErrorResponsesStayWithinTheBudget`
+- 37: `TestRestoreTakesStepsIfNoPackingOfItsCopiesFits`
+- 38: `TestOverlappingAppendsStarveNoLargerChunkUnderAnOriginBudget`
+- 40: `TestCutOffGatewayDoesNotWaitForACancelledJoin`
+- 43: `TestLongEngineReadsOutlastAHangingEngine`
+- 47: `TestRecoveryStartsNoFinishedMigrationIfItsLeaderStops`
+- 48: `TestFullFileOriginArchivesALargeImportBeforeACollection`
+- 50: `TestDryRunRefusesACorrectionThatLosesTheRowsOfAnOverwrittenObject`
+- 51: `TestCorrectionReadsNoWholeParquetObjectIfItsHoldersAreSlow`
+- 55: `TestShortGraceWindowKeepsGatewaysFreshOnASlowNetwork`
+- 57: `TestPublicationWaitsForNoSilentHalfOfTheWorkers`
