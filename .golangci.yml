@@ -11,6 +11,7 @@ linters:
             - {pkg: github.com/fathom-archive/chunksched/internal/worker, desc: a role imports no other role and no command}
             - {pkg: github.com/fathom-archive/chunksched/internal/gateway, desc: a role imports no other role and no command}
             - {pkg: github.com/fathom-archive/chunksched/router, desc: a role imports no other role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/routing, desc: a role imports no other role and no command}
             - {pkg: github.com/fathom-archive/chunksched/internal/cli, desc: a role imports no other role and no command}
         worker:
           files: ["**/internal/worker/**", "!$test"]
@@ -18,6 +19,7 @@ linters:
             - {pkg: github.com/fathom-archive/chunksched/internal/scheduler, desc: a role imports no other role and no command}
             - {pkg: github.com/fathom-archive/chunksched/internal/gateway, desc: a role imports no other role and no command}
             - {pkg: github.com/fathom-archive/chunksched/router, desc: a role imports no other role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/routing, desc: a role imports no other role and no command}
             - {pkg: github.com/fathom-archive/chunksched/internal/cli, desc: a role imports no other role and no command}
         gateway:
           files: ["**/internal/gateway/**", "!$test"]
@@ -26,8 +28,9 @@ linters:
             - {pkg: github.com/fathom-archive/chunksched/internal/worker, desc: a role imports no other role and no command}
             - {pkg: github.com/fathom-archive/chunksched/internal/cli, desc: a role imports no other role and no command}
         router:
-          files: ["**/router/**", "!$test"]
+          files: ["**/router/**", "**/internal/routing/**", "!$test"]
           deny:
+            - {pkg: github.com/fathom-archive/chunksched/internal/gateway, desc: the HTTP API imports the router}
             - {pkg: github.com/fathom-archive/chunksched/internal/scheduler, desc: the router is part of the gateway role}
             - {pkg: github.com/fathom-archive/chunksched/internal/worker, desc: the router is part of the gateway role}
             - {pkg: github.com/fathom-archive/chunksched/internal/cli, desc: the router is part of the gateway role}
@@ -38,6 +41,7 @@ linters:
             - {pkg: github.com/fathom-archive/chunksched/internal/worker, desc: shared code imports no role and no command}
             - {pkg: github.com/fathom-archive/chunksched/internal/gateway, desc: shared code imports no role and no command}
             - {pkg: github.com/fathom-archive/chunksched/router, desc: shared code imports no role and no command}
+            - {pkg: github.com/fathom-archive/chunksched/internal/routing, desc: shared code imports no role and no command}
             - {pkg: github.com/fathom-archive/chunksched/internal/cli, desc: shared code imports no role and no command}
         base:
           files: ["**/internal/base/**", "!$test"]

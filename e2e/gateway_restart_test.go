@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/snapshotfile"
+	"github.com/fathom-archive/chunksched/internal/routing/snapshotfile"
 )
 
 func TestGatewayRestartsFromItsStoredSnapshotAndServesNoOldVersion(t *testing.T) {

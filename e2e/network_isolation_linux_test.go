@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
-	"github.com/fathom-archive/chunksched/internal/gateway/snapshotfile"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/routing/snapshotfile"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/relay"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"

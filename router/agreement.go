@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 )
 
 const (

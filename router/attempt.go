@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/workerclient"
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 )
 

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/workerclient"
 )
 
 func startWorker(t *testing.T, handler http.HandlerFunc) (*httptest.Server, *workerclient.Pool, *Worker) {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/workerclient"
 	"github.com/fathom-archive/chunksched/internal/transport/frames"
 )
 

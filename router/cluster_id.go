@@ -9,7 +9,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 )
 
 // clusterIDFile keeps a restarted gateway from serving the empty catalog of schedulers that have lost their disks.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/hedge"
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/workerclient"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
+	"github.com/fathom-archive/chunksched/internal/routing/workerclient"
 )
 
 // This file starts the requests of an engineStream.

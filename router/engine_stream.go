@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 )
 
 // engineStream returns one engine's answer, for a query without agreement or for one voter. Further requests run beside

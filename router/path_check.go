@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
+	"github.com/fathom-archive/chunksched/internal/routing/workerclient"
 )
 
 // This file decides what the silence of a request means. A worker that answers a probe is still working on the request.

@@ -20,10 +20,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/gateway/snapshotfile"
-	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/snapshotfile"
+	"github.com/fathom-archive/chunksched/internal/routing/workerclient"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/relay"

@@ -10,8 +10,8 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/routing/workerclient"
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )

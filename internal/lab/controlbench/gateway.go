@@ -11,8 +11,8 @@ import (
 	"connectrpc.com/connect/v2/connectproto"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"

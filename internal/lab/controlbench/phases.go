@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
-	"github.com/fathom-archive/chunksched/internal/gateway/snapshotfile"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/routing/snapshotfile"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 )
 
 // testRead is one gatewaycore.TestRead.

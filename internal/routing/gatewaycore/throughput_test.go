@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 )
 
 // streamAnswer reads for 100 s. The workers have the given bytes per second, in

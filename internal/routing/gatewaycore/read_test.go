@@ -12,9 +12,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

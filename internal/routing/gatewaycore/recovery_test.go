@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 )
 
 // The reads share one selector, so all but the first few find the retry budget empty.
