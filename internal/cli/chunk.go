@@ -145,10 +145,11 @@ func writeReplicas(output table, version *pb.ChunkInfo) {
 		output.addLine("  waiting: %s", version.WaitingReason)
 	}
 	if len(version.Replicas) > 0 {
-		output.addRow("  WORKER", "OPERATOR", "SITE", "LIVENESS", "STATE", "REASON", "SINCE", "WAITING")
+		output.addRow("  WORKER", "OPERATOR", "SITE", "PROVIDER", "LIVENESS", "STATE", "REASON", "SINCE", "WAITING")
 	}
 	for _, replica := range version.Replicas {
-		output.addRow("  "+replica.Worker, replica.Operator, replica.Site, enumname.Format(replica.Liveness), enumname.Format(replica.State),
+		output.addRow("  "+replica.Worker, replica.Operator, replica.Site, replica.Provider,
+			enumname.Format(replica.Liveness), enumname.Format(replica.State),
 			enumname.Format(replica.Reason), replica.Since, replica.WaitingReason)
 	}
 }

@@ -38,9 +38,10 @@ func newNodeListCommand() *cobra.Command {
 		return call.print(convertMessage(nodes), func(output table) {
 			writeSchedulers(output, nodes.Schedulers)
 			output.addLine("")
-			output.addRow("WORKER", "OPERATOR", "SITE", "ADDRESS", "REPLICAS", "DOWNLOADS", "USED", "CAPACITY", "STATE")
+			output.addRow("WORKER", "OPERATOR", "SITE", "PROVIDER", "ADDRESS", "REPLICAS", "DOWNLOADS", "USED", "CAPACITY", "STATE")
 			for _, worker := range nodes.Workers {
-				output.addRow(worker.Name, worker.Operator, worker.Spec.GetSite(), worker.Spec.GetAddress(), worker.ReplicaCount, worker.DownloadCount,
+				output.addRow(worker.Name, worker.Operator, worker.Spec.GetSite(), worker.Spec.GetProvider(),
+					worker.Spec.GetAddress(), worker.ReplicaCount, worker.DownloadCount,
 					units.FormatSize(worker.UsedBytes), units.FormatSize(worker.Spec.GetCapacity()), describeWorkerState(worker))
 			}
 			output.addLine("")

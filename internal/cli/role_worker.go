@@ -37,6 +37,8 @@ func newWorkerCommand() *cobra.Command {
 	addProfilingFlag(flags, &config.Profiling)
 	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`HOST[:PORT]` at which other nodes reach this one (default: this machine's own); if they cannot, it serves through relays")
 	flags.StringVar(&config.Site, "site", "", "`NAME` of this worker's region, such as eu-west; gateways prefer workers of their own site")
+	flags.StringVar(&config.Provider, "provider", "",
+		"`NAME` of this worker's hosting provider or network; a chunk's replicas are spread over providers")
 	addParsedFlag(flags, &config.DownloadProxy, parseProxyURL, "download-proxy", "", "`URL` of an HTTP proxy for all downloads, from the origin and from peers (default: none)")
 	addParsedFlag(flags, &config.Capacity, parsePositiveSize, "capacity", "", capacityUsage)
 	addParsedFlag(flags, &config.DownloadBudget, parsePositiveRate, "download-budget", "", downloadBudgetUsage)

@@ -117,6 +117,9 @@ func writeWorkerStatus(output table, status *worker.Status) {
 	if status.Site != "" {
 		output.addRow("site", status.Site)
 	}
+	if status.Provider != "" {
+		output.addRow("provider", status.Provider)
+	}
 	if len(status.Relays) > 0 {
 		output.addRow("relayed", fmt.Sprintf("through %s; %s", strings.Join(status.Relays, " and "), status.RelayReason))
 	}

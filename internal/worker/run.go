@@ -46,6 +46,8 @@ type Config struct {
 	AdvertiseAddress string
 	// Site names the worker's region, or is empty.
 	Site string
+	// Provider names its hosting provider or network, or is empty.
+	Provider string
 	// DownloadProxy is an HTTP proxy for all downloads, or nil.
 	DownloadProxy *url.URL
 	// MetricsAddress is the host:port of /healthz, /readyz and /metrics, or empty.

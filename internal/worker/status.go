@@ -21,6 +21,7 @@ type Status struct {
 	Operator  string `json:"operator"`
 	Address   string `json:"address"`
 	Site      string `json:"site"`
+	Provider  string `json:"provider"`
 	ClusterID string `json:"cluster_id"`
 	// Relays are the gateways through which it serves, and RelayReason says why Address is not enough.
 	Relays      []string `json:"relays,omitempty"`
@@ -89,7 +90,8 @@ func (w *worker) getStatus(listReplicas bool) *Status {
 	}
 	w.mutex.Unlock()
 	status := &Status{
-		Name: identity.Name, Operator: identity.Operator, Address: core.Spec.Address, Site: core.Spec.Site, ClusterID: core.ClusterID,
+		Name: identity.Name, Operator: identity.Operator, Address: core.Spec.Address, Site: core.Spec.Site,
+		Provider: core.Spec.Provider, ClusterID: core.ClusterID,
 		Limits: limits, UsedBytes: core.UsedBytes + core.SharedMetadataBytes, Applied: core.Applied, InContact: core.InContact, Problem: problem,
 		Leaving: core.Leaving, Draining: core.Worker.GetDraining(), SafeToSwitchOff: isDrained(core),
 		DrainedByAdministrator: isDrainedByAdministrator(core), DiskError: core.DiskError,

@@ -183,7 +183,7 @@ func (w *worker) buildSpec(limits Limits) *pb.WorkerSpec {
 		QueryCapacity: w.config.QueryCapacity, SoftwareVersion: w.config.SoftwareVersion, Adopts: w.config.AdoptDirectory != "",
 		Site: w.config.Site, UploadLimit: min(cmp.Or(limits.UploadLimit, limits.DownloadBudget), limits.DownloadBudget),
 		FeatureLevel: nodeprotocol.FeatureLevel, BlockSize: w.store.GetBlockSize(), HasEngine: w.config.EngineURL != "",
-		OfferedCapacity: limits.Capacity, MountPointHash: w.config.mountPointHash,
+		OfferedCapacity: limits.Capacity, MountPointHash: w.config.mountPointHash, Provider: w.config.Provider,
 	}
 }
 

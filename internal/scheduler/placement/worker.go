@@ -122,6 +122,8 @@ func ValidateWorkerSpec(spec *pb.WorkerSpec) error {
 		return catalog.Errorf(catalog.Invalid, "the software version must have at most %d characters", maxTextLength)
 	case len(spec.GetSite()) > maxTextLength:
 		return catalog.Errorf(catalog.Invalid, "the site must have at most %d characters", maxTextLength)
+	case len(spec.GetProvider()) > maxTextLength:
+		return catalog.Errorf(catalog.Invalid, "the provider must have at most %d characters", maxTextLength)
 	case !(spec.GetUploadLimit() >= 0 && spec.GetUploadLimit() <= maxRate):
 		return catalog.Errorf(catalog.Invalid, "upload limit %g must be from 0 to %g bytes per second", spec.GetUploadLimit(), maxRate)
 	case spec.GetBlockSize() > maxBlockSize:

@@ -127,6 +127,7 @@ func (c *Core) describeVersion(version placement.Version, observed workerObserva
 	for replica := range version.Replicas() {
 		info.Replicas = append(info.Replicas, &pb.ReplicaInfo{
 			Worker: replica.Worker().Name(), Operator: replica.Worker().Operator(), Site: replica.Worker().Spec().GetSite(),
+			Provider: replica.Worker().Spec().GetProvider(),
 			Liveness: getObservedLiveness(replica.Worker(), observed), State: replica.State(), Reason: replica.Reason(), Since: replica.Since(),
 			WaitingReason: c.explainReplica(version, replica, now),
 		})

@@ -2655,6 +2655,7 @@ type ReplicaInfo struct {
 	Since         uint64 `protobuf:"varint,6,opt,name=since,proto3" json:"since,omitempty"`
 	WaitingReason string `protobuf:"bytes,7,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
 	Site          string `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
+	Provider      string `protobuf:"bytes,9,opt,name=provider,proto3" json:"provider,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2741,6 +2742,13 @@ func (x *ReplicaInfo) GetWaitingReason() string {
 func (x *ReplicaInfo) GetSite() string {
 	if x != nil {
 		return x.Site
+	}
+	return ""
+}
+
+func (x *ReplicaInfo) GetProvider() string {
+	if x != nil {
+		return x.Provider
 	}
 	return ""
 }
@@ -5412,7 +5420,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\f \x01(\x03R\x0eremainingBytes\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\r \x01(\rR\tpartCount\x12.\n" +
-	"\x05parts\x18\x0e \x03(\v2\x18.chunksched.v1.ChunkInfoR\x05parts\"\xa9\x02\n" +
+	"\x05parts\x18\x0e \x03(\v2\x18.chunksched.v1.ChunkInfoR\x05parts\"\xc5\x02\n" +
 	"\vReplicaInfo\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x123\n" +
@@ -5421,7 +5429,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x06 \x01(\x04R\x05since\x12%\n" +
 	"\x0ewaiting_reason\x18\a \x01(\tR\rwaitingReason\x12\x12\n" +
-	"\x04site\x18\b \x01(\tR\x04site\"A\n" +
+	"\x04site\x18\b \x01(\tR\x04site\x12\x1a\n" +
+	"\bprovider\x18\t \x01(\tR\bprovider\"A\n" +
 	"\x13ExplainChunkRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x03R\x03key\"h\n" +

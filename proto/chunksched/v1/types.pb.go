@@ -1139,6 +1139,8 @@ type WorkerSpec struct {
 	Adopts bool `protobuf:"varint,6,opt,name=adopts,proto3" json:"adopts,omitempty"`
 	// Its region. Empty in a fleet without labels.
 	Site string `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
+	// Its hosting provider or network. Empty if it has no label.
+	Provider string `protobuf:"bytes,12,opt,name=provider,proto3" json:"provider,omitempty"`
 	// Bytes per second that it sends to peers at most. Zero means that it sends none.
 	UploadLimit float64 `protobuf:"fixed64,8,opt,name=upload_limit,json=uploadLimit,proto3" json:"upload_limit,omitempty"`
 	// nodeprotocol.FeatureLevel of its release.
@@ -1240,6 +1242,13 @@ func (x *WorkerSpec) GetAdopts() bool {
 func (x *WorkerSpec) GetSite() string {
 	if x != nil {
 		return x.Site
+	}
+	return ""
+}
+
+func (x *WorkerSpec) GetProvider() string {
+	if x != nil {
+		return x.Provider
 	}
 	return ""
 }
@@ -2344,7 +2353,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\vbase_sha256\x18\x01 \x03(\tR\n" +
 	"baseSha256\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xcc\x03\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xe8\x03\n" +
 	"\n" +
 	"WorkerSpec\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
@@ -2355,7 +2364,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x0equery_capacity\x18\x04 \x01(\x01R\rqueryCapacity\x12)\n" +
 	"\x10software_version\x18\x05 \x01(\tR\x0fsoftwareVersion\x12\x16\n" +
 	"\x06adopts\x18\x06 \x01(\bR\x06adopts\x12\x12\n" +
-	"\x04site\x18\a \x01(\tR\x04site\x12!\n" +
+	"\x04site\x18\a \x01(\tR\x04site\x12\x1a\n" +
+	"\bprovider\x18\f \x01(\tR\bprovider\x12!\n" +
 	"\fupload_limit\x18\b \x01(\x01R\vuploadLimit\x12#\n" +
 	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x12\x1d\n" +
 	"\n" +
