@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 )
 
 func (w workspace) getCommandVersion() int {
@@ -19,8 +21,8 @@ func (w workspace) getCommandVersion() int {
 	}](w, "status").CommandVersion
 }
 
-func (w workspace) waitForCommandVersion5() {
-	waitUntil(w.t, "the command version is 5", func() bool { return w.getCommandVersion() == 5 })
+func (w workspace) waitForNewestCommandVersion() {
+	waitUntil(w.t, "the command version is the newest", func() bool { return w.getCommandVersion() == catalog.MaxCommandVersion })
 }
 
 // waitForAnyOutput polls often enough for a crash to follow the output at once.
@@ -43,10 +45,10 @@ func (c *releasedCluster) upgradeTwoSchedulers(schedulers []*node) (processes []
 	return processes
 }
 
-func TestNewClusterHasCommandVersion5(t *testing.T) {
+func TestNewClusterHasNewestCommandVersion(t *testing.T) {
 	w := newWorkspace(t)
 	w.startDev("--workers", "1", "--gateways", "1")
-	assert.Equal(t, 5, w.getCommandVersion())
+	assert.Equal(t, catalog.MaxCommandVersion, w.getCommandVersion())
 }
 
 func TestCommandVersionStaysWhileASchedulerIsReleasedOrDown(t *testing.T) {
@@ -66,7 +68,7 @@ func TestCommandVersionStaysWhileASchedulerIsReleasedOrDown(t *testing.T) {
 	c.release.runCommand("restore mixed.backup")
 
 	c.upgradeNode(schedulers[2])
-	c.waitForCommandVersion5()
+	c.waitForNewestCommandVersion()
 }
 
 func TestCrashAtTheRaiseLosesNothing(t *testing.T) {
@@ -93,7 +95,7 @@ func TestCrashAtTheRaiseLosesNothing(t *testing.T) {
 					c.upgradeNode(scheduler)
 				}
 			}
-			c.waitForCommandVersion5()
+			c.waitForNewestCommandVersion()
 			waitUntil(t, "no recovery runs", func() bool { return !c.getStatus().Restoring })
 			require.True(t, expectedRows == c.runCommand("query corrected"))
 			c.runCommand("dataset set pending --replicas 3")
@@ -112,7 +114,7 @@ func TestReleaseRefusesTheLogArchiveAndBackupAfterTheRaise(t *testing.T) {
 	c.release.runCommand("backup cluster.backup")
 	c.upgradeTwoSchedulers(schedulers)
 	c.upgradeNode(schedulers[2])
-	c.waitForCommandVersion5()
+	c.waitForNewestCommandVersion()
 	c.publishCorrection(c.workspace)
 	expectedRows := c.runCommand("query corrected")
 	// The released command reads the headers of both files.
@@ -123,7 +125,7 @@ func TestReleaseRefusesTheLogArchiveAndBackupAfterTheRaise(t *testing.T) {
 	schedulers[2].Command[0] = c.release.binary
 	follower := c.startNode(schedulers[2])
 	waitUntil(t, "the released scheduler stops", func() bool { return syscall.Kill(schedulers[2].PID, 0) != nil })
-	assert.True(t, follower.hasOutput("command version 5 comes from a newer release") || follower.hasOutput("has format version 5"))
+	assert.True(t, follower.hasOutput("command version 6 comes from a newer release") || follower.hasOutput("has format version 6"))
 
 	c.upgradeNode(schedulers[2])
 
@@ -141,7 +143,7 @@ func TestReleaseRefusesTheLogArchiveAndBackupAfterTheRaise(t *testing.T) {
 		}
 		c.waitForEpoch(uint64(index + 1))
 		waitUntil(t, "the recovery has ended", func() bool { return !c.getStatus().Restoring })
-		require.Equal(t, 5, c.getCommandVersion())
+		require.Equal(t, catalog.MaxCommandVersion, c.getCommandVersion())
 		require.True(t, expectedRows == c.runCommand("query corrected"))
 	}
 

@@ -86,7 +86,7 @@ func TestUpgradedSourceWithoutRunningNodesRefusesToBecomeACopy(t *testing.T) {
 	w.withRelease("43b8777").startWithRows(1, 1, "heartbeat_interval=500ms").stop(t, syscall.SIGTERM)
 	dev := w.startDev()
 	sourceID := w.getClusterID("")
-	w.waitForCommandVersion5()
+	w.waitForNewestCommandVersion()
 	waitUntil(t, "the catalog records a node's report", func() bool {
 		w.runCommand("backup cluster.backup")
 		content, err := os.ReadFile(w.getPath("cluster.backup"))
@@ -130,7 +130,7 @@ func TestSourceWhoseNodesStoppedBeforeTheUpgradeRefusesToBecomeACopy(t *testing.
 			waitUntilNodeIsReady(t, origin)
 		}
 	}
-	w.waitForCommandVersion5()
+	w.waitForNewestCommandVersion()
 	_, _, err := w.tryCommand("recover --as-copy")
 	require.Error(t, err, "the source has become a copy")
 }

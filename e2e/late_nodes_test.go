@@ -21,7 +21,7 @@ func (w workspace) startWithReleasedWorkers() *devCluster {
 		w.upgradeNode(scheduler)
 		waitUntilNodeIsReady(w.t, *scheduler)
 	}
-	w.waitForCommandVersion5()
+	w.waitForNewestCommandVersion()
 	w.runCommand("dataset create upgraded")
 	return dev
 }

@@ -42,7 +42,7 @@ func TestRollingUpgradeFromCommandVersion4(t *testing.T) {
 				c.publishCorrection(c.release)
 				c.publishCorrection(c.workspace)
 			})
-			c.waitForCommandVersion5()
+			c.waitForNewestCommandVersion()
 			c.runCommand("dataset set pending --replicas 3")
 			c.runCommand("change status %d --wait", pending.ID)
 			assert.Equal(t, buildRows(0, 10, 0), c.runCommand("query pending"))

@@ -97,7 +97,7 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 	w.environment = append(w.environment, "RUNTIME_DIRECTORY="+t.TempDir())
 	dev = w.startDev()
 	requireWhole := func() {
-		w.waitForCommandVersion5()
+		w.waitForNewestCommandVersion()
 		waitUntil(t, "every read is proven", w.areAllReadsProven)
 		waitUntil(t, "the chunk has its floor", func() bool { return !w.getStatus().Restoring && w.getStatus().ChunksBelowFloor == 0 })
 		assert.Equal(t, expected[0].Version, w.listChunks()[0].Version)

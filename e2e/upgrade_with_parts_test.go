@@ -63,7 +63,7 @@ func TestRollingUpgradeKeepsPartsOnRelayedWorkersReadable(t *testing.T) {
 					c.putRevision(1)
 				}
 			}
-			c.waitForCommandVersion5()
+			c.waitForNewestCommandVersion()
 			for _, worker := range smallWorkers {
 				upgradeNodes(worker)
 				waitForTunnels()

@@ -9,7 +9,7 @@ import (
 )
 
 // releaseVersion is the newest version in CHANGELOG.md.
-const releaseVersion = "v0.5.0"
+const releaseVersion = "v0.6.0"
 
 func getVersion() string {
 	info, ok := debug.ReadBuildInfo()

@@ -16,8 +16,8 @@ const (
 	ProtocolVersion = 1
 	// MinProtocolVersion is the oldest version that this build accepts from a peer.
 	MinProtocolVersion = 1
-	// FeatureLevel identifies a release within ProtocolVersion: v0.1.0 sends 0, v0.2.0 1, and v0.3.0 2.
-	FeatureLevel = 3
+	// FeatureLevel identifies a release within ProtocolVersion: v0.4.0 and v0.5.0 send 3.
+	FeatureLevel = 4
 	// MinFeatureLevel is the oldest level that a scheduler accepts from a worker or gateway.
 	MinFeatureLevel = 2
 	// PartsFeatureLevel is the first whose workers download parts, and whose gateways read them.

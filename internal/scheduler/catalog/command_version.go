@@ -7,7 +7,7 @@ const (
 	// BaseCommandVersion is that of v0.4.0, and of a state that records none.
 	BaseCommandVersion = 4
 	// MaxCommandVersion is the newest that this release applies.
-	MaxCommandVersion = 5
+	MaxCommandVersion = 6
 )
 
 // CommandVersion returns the committed command version. It never falls.
