@@ -39,10 +39,11 @@ const (
 )
 
 func (k workKind) String() string {
-	return [...]string{"change", "repair of version", "join of version", "drain of worker", "deletion of version"}[k]
+	return [...]string{"change that adds object", "repair of version", "join of version", "drain of worker", "deletion of version"}[k]
 }
 
-// workKey identifies a piece of work. id is a change ID, a version or a worker's number.
+// workKey identifies a piece of work. id is a version, a worker's number, or the first object of a change,
+// which has no ID until its submission commits.
 type workKey struct {
 	id uint64
 	// holder is the index of the worker of a deletion.
@@ -121,10 +122,10 @@ func (c *checker) sampleProgress(since time.Duration) *progressSample {
 		sample.addBacklog(c.getVersion(version).size, sample.highestFloor)
 		sample.addWork(workKey{kind: workJoin, id: version}, true)
 	}
-	isSampled := map[uint64]bool{}
+	isSampled := map[*trackedChange]bool{}
 	for _, change := range c.unresolved {
-		if !isSampled[change.id] {
-			isSampled[change.id] = true
+		if !isSampled[change] {
+			isSampled[change] = true
 			c.sampleChange(sample, change)
 		}
 	}
@@ -165,7 +166,7 @@ func (c *checker) sampleChange(sample *progressSample, change *trackedChange) {
 		sample.addBacklog(chunk.Size, sample.highestFloor)
 	}
 	hasPredecessor := slices.ContainsFunc(change.Remove, func(removed scenario.Chunk) bool { return c.unresolved[removed.Object] != nil })
-	sample.addWork(workKey{kind: workChange, id: change.id}, !hasPredecessor)
+	sample.addWork(workKey{kind: workChange, id: change.Add[0].Object}, !hasPredecessor)
 }
 
 func (c *checker) sampleRepairs(sample *progressSample) {

@@ -94,3 +94,17 @@ func TestP7DiscountsOnlyCompleteCopiesOfOneContent(t *testing.T) {
 	assert.EqualValues(t, 0, d.addReferences(complete, -1))
 	assert.EqualValues(t, -10, d.addReferences(complete, -1))
 }
+
+func TestStreamOfUncommittedChangesIsNoStalledChange(t *testing.T) {
+	// At every sample of P11, some append has no change ID yet.
+	result := runScenario(t, parseText(t, `
+duration: 1m
+settle: 5s
+config: {cycle: 100ms, grace_window: 4s, heartbeat_interval: 250ms, repair_delay: 3s, max_query_duration: 6s}
+network_latency: 40ms
+workers: [{count: 8, capacity: 100MB, download_budget: 10MB/s}]
+datasets: [{name: head, chunks: 10, chunk_size: 1kB}]
+queries: {rate: 10/s}
+appends: {rate: 50/s}`), Options{Scale: ScaleLarge})
+	assertPromisesKept(t, result)
+}
