@@ -3,13 +3,14 @@ package e2e
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
 func TestNeitherOverloadNorAnEmptiedDiskQuarantinesAWorker(t *testing.T) {
@@ -37,8 +38,7 @@ func TestNeitherOverloadNorAnEmptiedDiskQuarantinesAWorker(t *testing.T) {
 			}
 		})
 	}
-	paths, err := filepath.Glob(filepath.Join(workers[0].DataDirectory, "chunks", "*"))
-	require.NoError(t, err)
+	paths := workerfiles.ListPaths(workers[0].DataDirectory, "chunks")
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		require.NoError(t, os.Remove(path))

@@ -16,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
 // shortRetention lets a replaced copy be deleted after four seconds.
@@ -92,8 +94,7 @@ func sumMetric(t *testing.T, target node, prefix string) (sum float64) {
 
 // readCopies returns the content of each chunk file of a worker.
 func readCopies(worker node) (contents []string) {
-	paths, _ := filepath.Glob(filepath.Join(worker.DataDirectory, "chunks", "*"))
-	for _, path := range paths {
+	for _, path := range workerfiles.ListPaths(worker.DataDirectory, "chunks") {
 		if content, err := os.ReadFile(path); err == nil {
 			contents = append(contents, string(content))
 		}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
 // A chunk of splitRowCount rows has about 1 MB, which exceeds the capacity of all but three workers.
@@ -189,7 +190,7 @@ func TestPartsGiveTheSameAnswersUnderFaultsOfTheirHolders(t *testing.T) {
 	emptied, _ := c.getHolder(0)
 	killNode(t, emptied)
 	c.requireServed(0, true)
-	paths, _ := filepath.Glob(filepath.Join(emptied.DataDirectory, "chunks", "*"))
+	paths := workerfiles.ListPaths(emptied.DataDirectory, "chunks")
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		require.NoError(t, os.Remove(path))

@@ -68,6 +68,9 @@ Open: a gateway that starts, and becomes ready, between the start of the empty s
   ephemeral range starts low, most clusters took the first free block, and often that of a stopped cluster.
 - **Exact counts of downloads.** A download that is six cycles late gets a replacement: 29 of 48 audits counted too many on a capped disk. The first fix allowed a range, and a review found it weaker. The tests now lengthen the cycle, and count exactly.
 - **Short timeouts that were not the subject.** The router's tests failed a read after 200 ms without data, and the scheduler's API tests met elections. Their heartbeat intervals are longer.
+- **The disk probe counted as a download.** The audit's migration failed once with "1 copies were downloaded". It counted every regular file in `chunks/` and `partial/`, and a worker moves its file `probe` through both after any failed
+  file operation. That takes microseconds, unless the worker is descheduled. With a sleep of 100 ms after each move, 2 of 2 runs failed with that message, and none after `workerfiles` omitted this one name.
+  Wrong guess: that the import overtook the registration that starts the migration. The test waits for the worker's readiness, and delaying each worker's start by up to 5 s changed nothing.
 - **Missing waits**, for a compaction, a worker's start, and a transfer that an election interrupts.
 - **Priorities.** The bench ran workers at nice 10, so other tests starved them. Wrong guess: the gateway's admission. Beside busy loops, the slowest query took 2.0 to 6.9 s, and 0.6 to 0.8 s at the normal priority.
 - **Two retries were added and removed again.** With 250 ms for each fsync an election takes 6 s, and under steal a second one exceeded the client's 15 s. That test repeated the command once, and the test of wrong S3 credentials repeated its upload, because nothing repeats a transfer that an election interrupts. Both made a fault test easier. The two causes remain. CI runs the chaos test on the disk again.

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -20,6 +19,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
 // auditFleetLifecycle migrates a fleet while nodes fail, corrects a chunk while schedulers
@@ -42,20 +43,13 @@ func auditFleetLifecycle(t *testing.T, seed uint64) {
 	c.revokeOnOpenConnections()
 }
 
-// countDownloads counts the workers' regular files. An adopted copy is a symbolic link.
-func (c *cluster) countDownloads() (count int) {
+func (c *cluster) countDownloads() (total int) {
 	for _, worker := range c.workers {
-		entries, _ := os.ReadDir(filepath.Join(worker.DataDirectory, "chunks"))
-		for _, entry := range entries {
-			if entry.Type()&fs.ModeSymlink == 0 {
-				count++
-			}
-		}
-		// An adoption has temporary files too, but none without an extension.
-		entries, _ = os.ReadDir(filepath.Join(worker.DataDirectory, "partial"))
-		count += len(slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) != "" }))
+		count, err := workerfiles.CountDownloads(worker.DataDirectory)
+		c.checkError(err)
+		total += count
 	}
-	return count
+	return total
 }
 
 // migrateUnderFaults returns the number of copies that the floor needs and no worker has.

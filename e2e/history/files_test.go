@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
 const (
@@ -38,8 +40,7 @@ type spaceScan struct {
 
 func (n *node) listFiles(directories ...string) (paths []string) {
 	for _, directory := range directories {
-		matches, _ := filepath.Glob(n.getPath("disk/data/" + directory + "/*"))
-		paths = append(paths, matches...)
+		paths = append(paths, workerfiles.ListPaths(n.getPath("disk/data"), directory)...)
 	}
 	return paths
 }

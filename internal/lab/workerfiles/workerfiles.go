@@ -6,15 +6,47 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 )
 
+// probeName is the regular file that a worker moves through each subdirectory to test its disk.
+const probeName = "probe"
+
+// ListEntries returns the entries of a subdirectory, without the disk probe. A missing subdirectory has none.
+func ListEntries(dataDirectory, subdirectory string) ([]fs.DirEntry, error) {
+	entries, err := os.ReadDir(filepath.Join(dataDirectory, subdirectory))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == probeName }), err
+}
+
+// ListPaths returns the paths of ListEntries. It omits those that it cannot read.
+func ListPaths(dataDirectory, subdirectory string) (paths []string) {
+	entries, _ := ListEntries(dataDirectory, subdirectory)
+	for _, entry := range entries {
+		paths = append(paths, filepath.Join(dataDirectory, subdirectory, entry.Name()))
+	}
+	return paths
+}
+
+// CountDownloads counts the finished and unfinished downloads. An adopted copy is a symbolic link,
+// and the temporary files of an adoption have an extension.
+func CountDownloads(dataDirectory string) (int, error) {
+	finished, finishedErr := ListEntries(dataDirectory, "chunks")
+	finished = slices.DeleteFunc(finished, func(entry fs.DirEntry) bool { return entry.Type() == fs.ModeSymlink })
+	unfinished, unfinishedErr := ListEntries(dataDirectory, "partial")
+	unfinished = slices.DeleteFunc(unfinished, func(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) != "" })
+	return len(finished) + len(unfinished), errors.Join(finishedErr, unfinishedErr)
+}
+
 // ListChunkPaths returns the path of each complete copy's bytes, by version. Versions
 // with the same bytes have the same path. A missing dataDirectory has no copies.
 func ListChunkPaths(dataDirectory string) (map[uint64]string, error) {
-	entries, err := os.ReadDir(filepath.Join(dataDirectory, "metadata"))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	entries, err := ListEntries(dataDirectory, "metadata")
+	if err != nil {
 		return nil, err
 	}
 	paths := make(map[uint64]string, len(entries))

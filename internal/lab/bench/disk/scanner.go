@@ -5,9 +5,7 @@ package disk
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -250,8 +248,8 @@ func (d *directory) readFiles() error {
 
 // readSizes does not stat the files whose size is known.
 func readSizes(path string, known map[string]int64) (map[string]int64, error) {
-	entries, err := os.ReadDir(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	entries, err := workerfiles.ListEntries(filepath.Split(path))
+	if err != nil {
 		return nil, err
 	}
 	sizes := make(map[string]int64, len(entries))
