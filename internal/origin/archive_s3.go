@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -86,8 +87,8 @@ func (s s3Store) classifyError(err error) error {
 	return s.backend.classifyError(err)
 }
 
-// probeConditionalWrites runs ProbeStore below prefix until it has succeeded once. Without
-// the condition, the URL of an upload could replace a published object.
+// probeConditionalWrites runs ProbeStore below prefix until it has succeeded once. Without the condition, the
+// URL of an upload could replace a published object, so such a store counts as read-only.
 func (b *s3Backend) probeConditionalWrites(ctx context.Context, prefix location) error {
 	if b.hasConditionalWrites.Load() {
 		return nil
@@ -95,8 +96,9 @@ func (b *s3Backend) probeConditionalWrites(ctx context.Context, prefix location)
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	err := ProbeStore(ctx, b.openArchiveStore(prefix.join(ArchiveDirectory)))
-	if err == nil {
-		b.hasConditionalWrites.Store(true)
+	if errors.Is(err, ErrUnusableStore) {
+		return fmt.Errorf("%w: %s: %w", errReadOnly, prefix, err)
 	}
+	b.hasConditionalWrites.CompareAndSwap(false, err == nil)
 	return err
 }

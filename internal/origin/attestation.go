@@ -1,9 +1,8 @@
 package origin
 
 import (
-	"bytes"
 	"context"
-	"crypto/md5"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -67,11 +66,16 @@ func (b *s3Backend) refusesWrongChecksum(ctx context.Context, prefix location, a
 	options := minio.PutObjectOptions{
 		DisableContentSha256: true, UserMetadata: map[string]string{algorithm.Key(): base64.StdEncoding.EncodeToString(make([]byte, algorithm.RawByteLen()))},
 	}
-	// These two are right; see s3Store.Create.
-	content := []byte(probeContent)
-	md5Digest, sha256Digest := md5.Sum(content), sha256.Sum256(content)
-	_, err := b.core.PutObject(ctx, prefix.host, prefix.join(ArchiveDirectory+"/probes/checksum").key, bytes.NewReader(content), int64(len(content)),
-		base64.StdEncoding.EncodeToString(md5Digest[:]), hex.EncodeToString(sha256Digest[:]), options)
+	// A bucket's policy can deny a write without the condition, so each probe needs a key of its own.
+	options.SetMatchETagExcept("*")
+	object := prefix.join(ArchiveDirectory + "/" + probeDirectory + "/checksum-" + rand.Text())
+	// The request has no Content-MD5, which Cloudflare R2 refuses beside another checksum.
+	payloadDigest := sha256.Sum256([]byte(probeContent))
+	_, err := b.core.PutObject(ctx, object.host, object.key, strings.NewReader(probeContent), int64(len(probeContent)),
+		"", hex.EncodeToString(payloadDigest[:]), options)
+	if err == nil {
+		_ = b.deleteObject(ctx, object) // A failure leaves 14 bytes.
+	}
 	isVerified := IsChecksumMismatch(minio.ToErrorResponse(err).Code)
 	if err == nil || isVerified {
 		b.verifiedChecksums.Store(algorithm, isVerified)

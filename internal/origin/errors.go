@@ -44,6 +44,8 @@ type Error struct {
 	Kind Kind
 	// RetryAfter is the delay that the server asked for, if any, up to five minutes.
 	RetryAfter time.Duration
+	// IsThrottled means that the request rate is too high: S3's SlowDown, or status 429.
+	IsThrottled bool
 	// Rejected means that certainly no byte of the object was transferred.
 	Rejected bool
 	// ResponseSize is that of the error response with its header, including the declared bytes that were not read.
@@ -93,6 +95,7 @@ func classifyResponse(response *http.Response) *Error {
 	switch {
 	case isTransientStatus(status), code == CodeRequestTimeout:
 		result.Kind, result.RetryAfter = KindTransient, parseRetryAfter(response.Header)
+		result.IsThrottled = code == "SlowDown" || status == http.StatusTooManyRequests
 	case response.Header.Get(fileOriginHeader) != "" && (status == http.StatusForbidden || status == http.StatusUnauthorized):
 		// A file origin refuses clients, never objects.
 		result.Kind = KindTransient

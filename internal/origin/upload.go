@@ -18,7 +18,8 @@ import (
 // MaxObjectSize limits an upload, in bytes.
 const MaxObjectSize int64 = 1 << 40
 
-// errReadOnly is the result of an upload to a plain HTTP origin, or to a bucket that denies writes.
+// errReadOnly is the result of an upload to a plain HTTP origin, or to a bucket that denies writes or lacks
+// conditional ones.
 var errReadOnly = errors.New("the origin is read-only")
 
 // errWrongSize means that the object of an upload exists with another size.

@@ -73,7 +73,7 @@ func (w *worker) CancelFetch(version uint64) { w.getTransfer(version).cancelRang
 func classifyFetchError(result *workercore.FetchResult, err error, source pb.TransferSource) {
 	result.Fault, result.Message = workercore.FaultTransient, err.Error()
 	if failure, ok := errors.AsType[*origin.Error](err); ok {
-		result.Rejected, result.RetryAfter = failure.Rejected, failure.RetryAfter
+		result.Rejected, result.IsThrottled, result.RetryAfter = failure.Rejected, failure.IsThrottled, failure.RetryAfter
 	}
 	switch {
 	case errors.Is(err, errDisk):

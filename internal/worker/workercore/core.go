@@ -129,7 +129,8 @@ type Core struct {
 	// slowUntil holds the slow sources, with the end of each mark.
 	slowUntil map[sourceKey]time.Duration
 	// errorSizes holds the size of each source's last error response, until it delivers a range.
-	errorSizes map[sourceKey]int64
+	errorSizes   map[sourceKey]int64
+	requestRates map[sourceKey]requestRate
 	// scheduleAt is when a waiting download can next start a range.
 	scheduleAt time.Duration
 }
@@ -176,6 +177,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		contents:               contentIndex{keys: make([]contentKey, 0, len(config.Copies)), revision: 1},
 		originDelays:           map[string]sourceDelays{},
 		errorSizes:             map[sourceKey]int64{},
+		requestRates:           map[sourceKey]requestRate{},
 		slowUntil:              map[sourceKey]time.Duration{},
 		scheduleAt:             timeline.Never,
 	}

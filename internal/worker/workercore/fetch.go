@@ -73,6 +73,7 @@ func (c *Core) beginFetch(d *download, length, overhead, errorReserve int64, now
 	}
 	f.deadline = now + c.getFetchTimeout(f)
 	d.takeBytes(length)
+	c.recordRequest(f.sourceKey, now)
 	d.fetches, c.fetches = append(d.fetches, f), append(c.fetches, f)
 	c.budget.downloads.outstanding += length + overhead + errorReserve
 	c.output.Fetch(request)
@@ -151,6 +152,9 @@ func (c *Core) RangeFinished(version uint64, offset int64, result FetchResult, n
 	d.returnBytes(extent{f.offset + f.received, f.offset + f.length})
 	if result.Fault == FaultInvalidProof {
 		c.recordPeerFault(result.PeerID, f.getPeerVersion(), now)
+	}
+	if result.IsThrottled {
+		c.recordThrottling(f, now)
 	}
 	if result.Fault != FaultNone {
 		c.forgetDelays(d)

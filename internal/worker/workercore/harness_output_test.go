@@ -95,6 +95,10 @@ func (h *harness) Fetch(request FetchRequest) {
 	switch fault := h.getFetchFault(request); fault {
 	case faultHang:
 		fetch.hangs = true
+	case faultThrottled:
+		h.scheduleEvent(h.roundTrip, func() {
+			h.finishFetch(fetch, FetchResult{Rejected: true, IsThrottled: true, Fault: FaultTransient, Message: "SlowDown"})
+		})
 	case FaultNone:
 		h.scheduleEvent(h.roundTrip+h.responseDelays[fetch.Version], func() { h.deliverPiece(fetch) })
 	default:

@@ -87,7 +87,7 @@ type harness struct {
 	linkFreeAt time.Duration
 	// originConnectionRate limits each range from the origin, in bytes per second; zero is unlimited.
 	originConnectionRate int64
-	// getFetchFault can return faultHang.
+	// getFetchFault can return faultHang and faultThrottled.
 	getFetchFault  func(FetchRequest) Fault
 	getVerifyFault func(VerifyRequest) Fault
 
@@ -103,7 +103,10 @@ type harness struct {
 	reconnects  []error
 }
 
-const faultHang Fault = 255
+const (
+	faultHang      Fault = 255
+	faultThrottled Fault = 254
+)
 
 // maxCancelDelay bounds the time in which the driver answers a CancelFetch.
 const maxCancelDelay = 150 * time.Millisecond

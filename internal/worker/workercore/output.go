@@ -102,6 +102,8 @@ type FetchResult struct {
 	ErrorResponseBytes int64
 	Fault              Fault
 	Message            string
+	// IsThrottled means that the source has refused the request because of its request rate.
+	IsThrottled bool
 	// RetryAfter is the delay that a throttling origin has asked for.
 	RetryAfter time.Duration
 	// ResponseDelay is the time from sending the request on an open connection to the

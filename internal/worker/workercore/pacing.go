@@ -34,7 +34,7 @@ func (c *Core) getPacedAllowance(d *download, now time.Duration) int64 {
 	if !c.isPaced(d) {
 		return maxOutstandingBytes
 	}
-	allowance := c.getCycleBudget() / slotsPerCycle
+	allowance := max(c.getCycleBudget()/slotsPerCycle, c.getThrottledCharge(d, now))
 	if now < c.slot.endsAt {
 		allowance -= c.slot.byteCount
 	}

@@ -54,7 +54,7 @@ func (c *Core) getConnectionShare(d *download) int64 {
 }
 
 // getMinCharge returns how much budget must be free for a range of d.
-func (c *Core) getMinCharge(d *download) int64 {
+func (c *Core) getMinCharge(d *download, now time.Duration) int64 {
 	budget := c.getMaxOutstandingBytes()
 	charge := c.getConnectionShare(d)
 	if c.getDelays(d).lowestResponse > c.settings.Cycle/distantDelayDivisor {
@@ -63,7 +63,7 @@ func (c *Core) getMinCharge(d *download) int64 {
 	if c.isProven(d) {
 		charge = max(charge, min(minProvenCharge, budget/2))
 	}
-	return max(1, charge, min(efficientRangeSize, budget/shortRangesPerCycle))
+	return max(1, charge, min(efficientRangeSize, budget/shortRangesPerCycle), c.getThrottledCharge(d, now))
 }
 
 // getMaxCharge returns the most budget that one range of d takes. It is a multiple of
@@ -103,7 +103,11 @@ func (c *Core) canStartRange(d *download) bool {
 // startRanges requests as much of d as the allowance has beyond reserved.
 func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
 	for c.canStartRange(d) {
-		minCharge := c.getMinCharge(d)
+		if requestAt := c.getNextRequestTime(d, now); now < requestAt {
+			c.scheduleAt = min(c.scheduleAt, requestAt)
+			return
+		}
+		minCharge := c.getMinCharge(d, now)
 		maxCharge := c.getMaxCharge(d, minCharge)
 		next := d.getNextExtent()
 		if part := d.findNextPart(); part != nil {

@@ -91,7 +91,7 @@ func (c *Core) limitSlowSources(now time.Duration) {
 		f := d.fetches[index]
 		freeBytes, fetchCount := c.getFreeShare(f.sourceKey, now)
 		// The shortest range can exceed the share of a very low budget.
-		isMinimal := fetchCount == 1 && f.length+f.overhead <= c.getMinCharge(d)
+		isMinimal := fetchCount == 1 && f.length+f.overhead <= c.getMinCharge(d, now)
 		// Until its timeout, a silent range may be in transit, so a cancellation would free nothing.
 		mayBeInTransit := f.received == 0 && now < f.requestedAt+c.getSilenceTimeout()
 		if freeBytes < 0 && !isMinimal && !mayBeInTransit {

@@ -129,7 +129,8 @@ func (c *Core) handlePatchFailure(d *download, result FetchResult, now time.Dura
 	d.source.attempt++
 	d.source.needsProbe = true
 	isTransient := result.Fault == FaultTransient
-	if isTransient && d.retries.backoffCount+1 < maxPatchAttempts {
+	// The whole object would need more requests of a store that throttles.
+	if result.IsThrottled || isTransient && d.retries.backoffCount+1 < maxPatchAttempts {
 		c.backOff(d, result.RetryAfter, now)
 		return
 	}
