@@ -72,7 +72,7 @@ func newChangeListCommand() *cobra.Command {
 func newChangeStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status ID",
-		Short:   "Show the state of a change, and what it is waiting for",
+		Short:   "Show the state of a change, what it is waiting for, and how long each phase took",
 		Example: "  chunksched change status 42 --wait --timeout 5m",
 		Args:    requireArguments("ID"),
 	}
@@ -90,8 +90,20 @@ func newChangeStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printChange(call, changes[0])
+		return call.print(convertMessage(changes[0]), func(output table) {
+			writeChange(output, changes[0])
+			writeTimeline(output, changes[0])
+		})
 	})
+}
+
+func writeTimeline(output table, change *pb.Change) {
+	if len(change.Timeline) > 0 {
+		output.addLine("  timeline, in seconds since its submission:")
+	}
+	for _, phase := range change.Timeline {
+		output.addLine("  %9.3f  %s", phase.Seconds, phase.Name)
+	}
 }
 
 func newChangeCancelCommand() *cobra.Command {
@@ -152,22 +164,24 @@ To undo several changes, begin with the newest, and pass the IDs of the reverts 
 }
 
 func printChange(call invocation, change *pb.Change) error {
-	return call.print(convertMessage(change), func(output table) {
-		effect := describeEffect(change)
-		if change.AddedCount == 1 && change.FirstVersion != 0 {
-			effect += fmt.Sprintf("; new version %d", change.FirstVersion)
-		}
-		if change.Id == 0 {
-			output.addLine("dry run: the change %s", effect)
-			writeSkipped(output, change)
-			return
-		}
-		output.addLine("change %d is %s: %s", change.Id, enumname.Format(change.State), describeChangeState(change))
-		output.addLine("  it %s", effect)
+	return call.print(convertMessage(change), func(output table) { writeChange(output, change) })
+}
+
+func writeChange(output table, change *pb.Change) {
+	effect := describeEffect(change)
+	if change.AddedCount == 1 && change.FirstVersion != 0 {
+		effect += fmt.Sprintf("; new version %d", change.FirstVersion)
+	}
+	if change.Id == 0 {
+		output.addLine("dry run: the change %s", effect)
 		writeSkipped(output, change)
-		writeHistory(output, change)
-		writeNextStep(output, change)
-	})
+		return
+	}
+	output.addLine("change %d is %s: %s", change.Id, enumname.Format(change.State), describeChangeState(change))
+	output.addLine("  it %s", effect)
+	writeSkipped(output, change)
+	writeHistory(output, change)
+	writeNextStep(output, change)
 }
 
 func writeHistory(output table, change *pb.Change) {

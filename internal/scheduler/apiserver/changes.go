@@ -113,7 +113,7 @@ func getChange(ctx context.Context, view driver.View, clusterID string, id uint6
 	if caller := apicall.GetCaller(ctx); err == nil && !caller.CanPublish(change.GetDataset()) {
 		return nil, connect.Errorf(connect.CodePermissionDenied, "%s has no access to the dataset of change %d", caller, id)
 	} else if err == nil {
-		change.NeedsBase = view.Catalog().NeedsBase(change)
+		change.NeedsBase, change.Timeline = view.Catalog().NeedsBase(change), view.Core.ListChangePhases(id)
 	}
 	return change, err
 }

@@ -72,6 +72,9 @@ func (c Change) ID() uint64 { return c.id }
 // Dataset is the one that it alters.
 func (c Change) Dataset() Dataset { return c.dataset }
 
+// SubmittedAtUnixMilliseconds is for display, and zero if it is unknown.
+func (c Change) SubmittedAtUnixMilliseconds() int64 { return c.submittedAt }
+
 // Priority is that of its request.
 func (c Change) Priority() pb.ChangePriority { return c.priority }
 

@@ -217,6 +217,7 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 		// The followers hold the same publications.
 		l.extraBarrierAt = now
 	}
+	l.recordAwaitedPhases(now)
 }
 
 // GetArchiveFailure returns the error of a leader's last request to the archive, or nil.

@@ -27,6 +27,10 @@ type leader struct {
 	objects   objectTable
 	faults    faultTable
 
+	timelines timelineTable
+	// lastSubmittedChange is the catalog's last change before the current commit.
+	lastSubmittedChange uint64
+
 	explanations map[uint64]changeExplanation
 	availability observedAvailability
 	// hasReviewedAllChunks means that the planner has been idle after a cycle of this term.
@@ -96,6 +100,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l.fence.extendedLeaseNames = current.Catalog().Roster().GetExtendedLeaseNames()
 	l.resumeRollbackClaims(core.timers)
 	l.archive = newArchiveProgress(current, now)
+	l.timelines, l.lastSubmittedChange = newTimelineTable(), current.Catalog().LastChange()
 	l.oldGateway = resumeOldGatewayTimer(core, now)
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)
@@ -140,6 +145,7 @@ func (l *leader) tick(now time.Duration) {
 	l.renewFormerIntervalNodes(now)
 	l.sendDueArchiveRequest(now)
 	l.updateWitnessedSequence(now)
+	l.recordAwaitedPhases(now)
 	l.runDueCycle(now)
 	isPeriodic := now >= l.nextBarrierAt
 	if isPeriodic || now >= l.extraBarrierAt {
@@ -217,6 +223,7 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 		}
 	}
 	l.observeRecords(commit.Records, now)
+	l.recordCommitPhases(commit, now)
 	if slices.ContainsFunc(commit.Records, isAwaitedRecord) {
 		l.witnesses.recordedNumber = l.state.Number()
 	}
@@ -255,6 +262,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		l.observeEvidence(l.core.verifyEvidence(report.GetArchiveProof(), report.GetRevokedNodes()))
 		l.observeWorkerContact(report, now)
 		l.receiveWorkerReport(report, source, expectedNumber, now)
+		l.recordDownloadPhases(report, now)
 	}
 	for _, report := range batch.GetGateways() {
 		if report.GetApplied() > l.state.Number() {
@@ -272,6 +280,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	l.checkRollbackClaims()
 	l.updateWitnessedSequence(now)
 	l.recordCommitteeProof(now)
+	l.recordAwaitedPhases(now)
 	l.startObjectChecks()
 	l.markOverdueWorkers(now)
 }

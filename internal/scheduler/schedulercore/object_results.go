@@ -46,6 +46,7 @@ func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration)
 	if version.IsZero() || !version.IsLive() {
 		return
 	}
+	l.recordCheckPhase(version, now)
 	task := l.objects.getTask(version)
 	task.report, task.lastError, task.isReportedWrong, task.isAwaited = report, report.GetError(), false, false
 	l.objects.markDirty(task)

@@ -1843,7 +1843,9 @@ type Change struct {
 	// In the answer to GetChange or a submission: id in after_changes does not permit a change of its keys, as after a restore or a repair.
 	NeedsBase bool `protobuf:"varint,121,opt,name=needs_base,json=needsBase,proto3" json:"needs_base,omitempty"`
 	// The cluster that issued id. A new cluster, as after the loss of the archive and all disks, issues the same IDs.
-	ClusterId     string `protobuf:"bytes,30,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,30,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// In the answer to GetChange: the phases whose end the current leader has seen, the earliest first.
+	Timeline      []*ChangePhase `protobuf:"bytes,122,rep,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2081,6 +2083,68 @@ func (x *Change) GetClusterId() string {
 	return ""
 }
 
+func (x *Change) GetTimeline() []*ChangePhase {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
+// ChangePhase is a step of a change. docs/publishing.md explains each.
+type ChangePhase struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// committed, assigned, downloaded, checked, decided, archived, witnessed, published, released or served.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// From submitted_at_unix_milliseconds to its end.
+	Seconds       float64 `protobuf:"fixed64,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangePhase) Reset() {
+	*x = ChangePhase{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangePhase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangePhase) ProtoMessage() {}
+
+func (x *ChangePhase) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangePhase.ProtoReflect.Descriptor instead.
+func (*ChangePhase) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ChangePhase) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChangePhase) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // Conflict is the detail of a refusal that repeating the request cannot resolve.
 type Conflict struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2101,7 +2165,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[14]
+	mi := &file_chunksched_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2177,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[14]
+	mi := &file_chunksched_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2190,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Conflict) GetKind() ConflictKind {
@@ -2191,7 +2255,7 @@ type AcceptSchema struct {
 
 func (x *AcceptSchema) Reset() {
 	*x = AcceptSchema{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[15]
+	mi := &file_chunksched_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2267,7 @@ func (x *AcceptSchema) String() string {
 func (*AcceptSchema) ProtoMessage() {}
 
 func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[15]
+	mi := &file_chunksched_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2280,7 @@ func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptSchema.ProtoReflect.Descriptor instead.
 func (*AcceptSchema) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcceptSchema) GetVersion() uint64 {
@@ -2252,7 +2316,7 @@ type WorkerContact struct {
 
 func (x *WorkerContact) Reset() {
 	*x = WorkerContact{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[16]
+	mi := &file_chunksched_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2328,7 @@ func (x *WorkerContact) String() string {
 func (*WorkerContact) ProtoMessage() {}
 
 func (x *WorkerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[16]
+	mi := &file_chunksched_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2341,7 @@ func (x *WorkerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerContact.ProtoReflect.Descriptor instead.
 func (*WorkerContact) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WorkerContact) GetName() string {
@@ -2420,7 +2484,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\rrevert_change\x18\v \x01(\x04R\frevertChange\x12!\n" +
 	"\fallow_shrink\x18\x17 \x01(\bR\vallowShrink\x12/\n" +
 	"\x13allow_schema_change\x18\xaa\x01 \x01(\bR\x11allowSchemaChangeB\v\n" +
-	"\t_based_onJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\x96\b\n" +
+	"\t_based_onJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\xce\b\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x120\n" +
@@ -2457,7 +2521,11 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"needs_base\x18y \x01(\bR\tneedsBase\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x1e \x01(\tR\tclusterId\"\xf3\x01\n" +
+	"cluster_id\x18\x1e \x01(\tR\tclusterId\x126\n" +
+	"\btimeline\x18z \x03(\v2\x1a.chunksched.v1.ChangePhaseR\btimeline\";\n" +
+	"\vChangePhase\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\xf3\x01\n" +
 	"\bConflict\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.chunksched.v1.ConflictKindR\x04kind\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12+\n" +
@@ -2548,7 +2616,7 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),       // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),       // 1: chunksched.v1.ObjectState
@@ -2573,13 +2641,14 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*RelayList)(nil),      // 20: chunksched.v1.RelayList
 	(*ChangeRequest)(nil),  // 21: chunksched.v1.ChangeRequest
 	(*Change)(nil),         // 22: chunksched.v1.Change
-	(*Conflict)(nil),       // 23: chunksched.v1.Conflict
-	(*AcceptSchema)(nil),   // 24: chunksched.v1.AcceptSchema
-	(*WorkerContact)(nil),  // 25: chunksched.v1.WorkerContact
-	nil,                    // 26: chunksched.v1.Settings.ValuesEntry
+	(*ChangePhase)(nil),    // 23: chunksched.v1.ChangePhase
+	(*Conflict)(nil),       // 24: chunksched.v1.Conflict
+	(*AcceptSchema)(nil),   // 25: chunksched.v1.AcceptSchema
+	(*WorkerContact)(nil),  // 26: chunksched.v1.WorkerContact
+	nil,                    // 27: chunksched.v1.Settings.ValuesEntry
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	26, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	27, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	12, // 2: chunksched.v1.Dataset.former_key_fields:type_name -> chunksched.v1.FormerKeyField
 	0,  // 3: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
@@ -2596,13 +2665,14 @@ var file_chunksched_v1_types_proto_depIdxs = []int32{
 	7,  // 14: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
 	6,  // 15: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
 	10, // 16: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
-	8,  // 17: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
-	10, // 18: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	23, // 17: chunksched.v1.Change.timeline:type_name -> chunksched.v1.ChangePhase
+	8,  // 18: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
+	10, // 19: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_types_proto_init() }
@@ -2618,7 +2688,7 @@ func file_chunksched_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
