@@ -99,10 +99,7 @@ func (e *exchange) listTables(ctx context.Context, chunk *router.Chunk) ([]forma
 	if err != nil {
 		return nil, err
 	}
-	tables, err := format.ListTables(file)
-	if err == nil {
-		err = format.CheckSingleArchive(file)
-	}
+	tables, err := format.ListPublishedTables(file)
 	if err == nil {
 		e.server.directories.Add(chunk.Root, tables)
 	}

@@ -10,7 +10,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -22,6 +26,9 @@ const (
 	// maxDirectoryReadSize bounds the memory that package zip allocates for a central directory.
 	maxDirectoryReadSize = 256 << 10
 	zipEncryptionFlag    = 1
+	// zipTailSize covers the directory of MaxTableCount tables with ordinary names.
+	zipTailSize        = 8 << 10
+	maxHeaderReadCount = 8
 	// tableSeparator ends the name of a table in the keys of a Schema.
 	tableSeparator = "\x00"
 )
@@ -89,28 +96,47 @@ func addTable(tables []Table, fileName string) ([]Table, error) {
 // directoryReader limits the bytes read, and tells a failure of the source from a defect of the file.
 type directoryReader struct {
 	source    io.ReaderAt
-	byteCount int
-	sourceErr error
+	byteCount atomic.Int64
+	sourceErr atomic.Pointer[error]
 }
 
 func (r *directoryReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if r.byteCount += len(buffer); r.byteCount > maxDirectoryReadSize {
+	if r.byteCount.Add(int64(len(buffer))) > maxDirectoryReadSize {
 		return 0, fmt.Errorf("its directory exceeds the limit of %d KiB", maxDirectoryReadSize>>10)
 	}
 	count, err := r.source.ReadAt(buffer, offset)
 	if err != nil && err != io.EOF {
-		r.sourceErr = err
+		r.sourceErr.Store(&err)
 	}
 	return count, err
 }
 
 // ListTables reads the directory of a ZIP file, and returns its tables by name.
-func ListTables(file *io.SectionReader) ([]Table, error) {
+func ListTables(file *io.SectionReader) ([]Table, error) { return listTables(file, 1) }
+
+// ListPublishedTables is ListTables and CheckSingleArchive for a file with slow reads. It takes
+// two round trips: one for the file's tail, and one for the local headers that precede the tail.
+func ListPublishedTables(file *io.SectionReader) ([]Table, error) {
+	tail := proof.CachedObject{Object: file, Data: make([]byte, min(file.Size(), zipTailSize))}
+	tail.Start = file.Size() - int64(len(tail.Data))
+	if _, err := io.ReadFull(io.NewSectionReader(file, tail.Start, zipTailSize), tail.Data); err != nil {
+		return nil, err
+	}
+	file = io.NewSectionReader(&tail, 0, file.Size())
+	tables, err := listTables(file, maxHeaderReadCount)
+	if err != nil {
+		return nil, err
+	}
+	return tables, CheckSingleArchive(file)
+}
+
+// listTables reads up to concurrency local headers at once.
+func listTables(file *io.SectionReader, concurrency int) ([]Table, error) {
 	reader := &directoryReader{source: file}
-	tables, err := readDirectory(reader, file.Size())
-	switch {
-	case reader.sourceErr != nil:
-		return nil, reader.sourceErr
+	tables, err := readDirectory(reader, file.Size(), concurrency)
+	switch sourceErr := reader.sourceErr.Load(); {
+	case sourceErr != nil:
+		return nil, *sourceErr
 	case err != nil:
 		return nil, fmt.Errorf("%w: %s", ErrInvalidZip, err.Error())
 	}
@@ -118,7 +144,7 @@ func ListTables(file *io.SectionReader) ([]Table, error) {
 	return tables, nil
 }
 
-func readDirectory(file io.ReaderAt, size int64) (tables []Table, _ error) {
+func readDirectory(file io.ReaderAt, size int64, concurrency int) (tables []Table, _ error) {
 	archive, err := zip.NewReader(file, size)
 	if err != nil {
 		return nil, err
@@ -133,19 +159,40 @@ func readDirectory(file io.ReaderAt, size int64) (tables []Table, _ error) {
 			return nil, fmt.Errorf("file %q is compressed or encrypted: publish the directory of the tables instead", member.Name)
 		}
 		table := &tables[len(tables)-1]
-		if table.Offset, err = member.DataOffset(); err != nil {
-			return nil, fmt.Errorf("file %q: %w", member.Name, err)
-		}
 		table.Size, table.Checksum = int64(member.CompressedSize64), member.CRC32
-		if member.CompressedSize64 > remainingSize || table.Offset < 0 || table.Size > size-table.Offset {
-			return nil, fmt.Errorf("the %d bytes of file %q exceed the archive", member.CompressedSize64, member.Name)
+		if member.CompressedSize64 > remainingSize {
+			return nil, newMemberSizeError(member)
 		}
 		remainingSize -= member.CompressedSize64
 	}
 	if len(tables) == 0 {
 		return nil, errors.New("it has no table")
 	}
-	return tables, nil
+	var reads errgroup.Group
+	reads.SetLimit(concurrency)
+	for index, member := range archive.File {
+		reads.Go(func() (err error) {
+			tables[index].Offset, err = locateMember(member, size)
+			return err
+		})
+	}
+	return tables, reads.Wait()
+}
+
+// locateMember reads the local header of a member, and returns the offset of its bytes.
+func locateMember(member *zip.File, archiveSize int64) (int64, error) {
+	offset, err := member.DataOffset()
+	if err != nil {
+		return 0, fmt.Errorf("file %q: %w", member.Name, err)
+	}
+	if offset < 0 || int64(member.CompressedSize64) > archiveSize-offset {
+		return 0, newMemberSizeError(member)
+	}
+	return offset, nil
+}
+
+func newMemberSizeError(member *zip.File) error {
+	return fmt.Errorf("the %d bytes of file %q exceed the archive", member.CompressedSize64, member.Name)
 }
 
 // annotateError names a ZIP file's table in a defect, and makes that an ErrInvalidZip.

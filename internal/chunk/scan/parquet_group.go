@@ -49,7 +49,7 @@ func (g *groupScan) scanGroup() error {
 	for _, condition := range g.conditions {
 		usedColumns = append(usedColumns, condition.column)
 	}
-	steps := []func() error{func() error { return g.openColumns(usedColumns) }, g.pruneRows}
+	steps := []func() error{func() error { return g.openColumns(usedColumns) }, g.pruneRows, g.reserveColumns}
 	for _, condition := range g.conditions {
 		steps = append(steps, func() error { return g.applyCondition(condition) })
 	}
@@ -92,7 +92,7 @@ func (g *groupScan) openColumns(columns []*field) error {
 		return err
 	}
 	g.readers = make([]*columnReader, len(g.columns))
-	windowSize, expectedMemory := min(max(windowBudget/int64(len(columns)), minWindowSize), maxWindowSize), int64(0)
+	windowSize := min(max(windowBudget/int64(len(columns)), minWindowSize), maxWindowSize)
 	for _, column := range columns {
 		if g.readers[column.firstColumn] != nil {
 			continue
@@ -101,12 +101,32 @@ func (g *groupScan) openColumns(columns []*field) error {
 		if err != nil {
 			return err
 		}
-		metadata := &reader.metadata.MetaData
 		g.readers[column.firstColumn] = reader
-		// Buffers are rounded up to a power of two.
-		expectedMemory += 2 * (min(metadata.TotalCompressedSize, windowSize) + min(max(metadata.TotalUncompressedSize, 0), typicalPageSize))
 	}
-	expectedMemory += min(g.group.NumRows*int64(len(columns))*typicalValueSize, batchSize)
+	return nil
+}
+
+// reserveColumns reserves the expected memory of the selection. It follows pruneRows, because a
+// reservation for whole columns would let few row groups run ahead of a selective filter.
+func (g *groupScan) reserveColumns() error {
+	var rowCount, columnCount, expectedMemory int64
+	for _, rows := range g.selection {
+		rowCount += rows.end - rows.start
+	}
+	for _, reader := range g.readers {
+		if reader == nil {
+			continue
+		}
+		fraction, metadata := 1.0, &reader.metadata.MetaData
+		if reader.isIndexUseful() {
+			fraction = float64(rowCount) / float64(g.group.NumRows)
+		}
+		windowSize := min(int64(fraction*float64(metadata.TotalCompressedSize)), reader.windowSize)
+		pageSize := int64(min(fraction*float64(max(metadata.TotalUncompressedSize, 0)), typicalPageSize))
+		// Buffers are rounded up to a power of two.
+		columnCount, expectedMemory = columnCount+1, expectedMemory+2*(windowSize+pageSize)
+	}
+	expectedMemory += min(rowCount*columnCount*typicalValueSize, batchSize)
 	return g.job.reserveMemory(int(min(expectedMemory, MaxJobMemory/4)))
 }
 
