@@ -3211,9 +3211,16 @@ func (x *GatewayReport) GetOldestReadable() uint64 {
 }
 
 type VersionReads struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	ReadCount     uint32                 `protobuf:"varint,2,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Reads that went to workers.
+	ReadCount uint32 `protobuf:"varint,2,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	// Reads that the gateway's cache answered. They are no load, but show how much the version is needed.
+	HitCount uint32 `protobuf:"varint,3,opt,name=hit_count,json=hitCount,proto3" json:"hit_count,omitempty"`
+	// The bytes that workers sent for read_count.
+	ByteCount uint64 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The part of read_count for which every replica was overloaded at least once.
+	RefusalCount  uint32 `protobuf:"varint,5,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3258,6 +3265,27 @@ func (x *VersionReads) GetVersion() uint64 {
 func (x *VersionReads) GetReadCount() uint32 {
 	if x != nil {
 		return x.ReadCount
+	}
+	return 0
+}
+
+func (x *VersionReads) GetHitCount() uint32 {
+	if x != nil {
+		return x.HitCount
+	}
+	return 0
+}
+
+func (x *VersionReads) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *VersionReads) GetRefusalCount() uint32 {
+	if x != nil {
+		return x.RefusalCount
 	}
 	return 0
 }
@@ -5164,11 +5192,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0ftransfer_number\x18\xb4\x01 \x01(\x04R\x0etransferNumber\x12$\n" +
 	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\x12(\n" +
 	"\x0foldest_readable\x18\x88\x04 \x01(\x04R\x0eoldestReadableJ\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"G\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"\xa8\x01\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x02 \x01(\rR\treadCount\"\xff\x05\n" +
+	"read_count\x18\x02 \x01(\rR\treadCount\x12\x1b\n" +
+	"\thit_count\x18\x03 \x01(\rR\bhitCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x04 \x01(\x04R\tbyteCount\x12#\n" +
+	"\rrefusal_count\x18\x05 \x01(\rR\frefusalCount\"\xff\x05\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
