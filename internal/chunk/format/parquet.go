@@ -40,8 +40,9 @@ func newParquetError(message string, arguments ...any) error {
 
 // ParquetSummary describes a valid Parquet file.
 type ParquetSummary struct {
-	// HasRows follows the row groups, as readers do. Some writers leave the file's own count at zero.
-	HasRows bool
+	// HasRows and RowCount follow the row groups, as readers do. Some writers leave the file's own count at zero.
+	HasRows  bool
+	RowCount int64
 }
 
 // keyColumnExtent is the key column of a row group whose statistics do not cover every key.
@@ -86,7 +87,7 @@ func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 		if group.NumRows == 0 {
 			continue
 		}
-		summary.HasRows = true
+		summary.HasRows, summary.RowCount = true, addRowCount(summary.RowCount, group.NumRows)
 		if keyColumn == nil || keyIndex >= len(group.Columns) {
 			return summary, newParquetError("it has no numeric column %q to check against the range: a dataset names its key with --key-field, and the format opaque has no checks", keyField)
 		}

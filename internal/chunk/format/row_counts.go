@@ -3,6 +3,8 @@ package format
 import (
 	"bytes"
 	"io"
+	"slices"
+	"strings"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -17,7 +19,7 @@ type RowCounter struct {
 
 // NewRowCounter reads the directory of a ZIP chunk from file.
 func NewRowCounter(file *io.SectionReader, format pb.ChunkFormat) (*RowCounter, error) {
-	tables, err := listTablesOfFormat(file, format)
+	tables, err := ListTablesOfFormat(file, format)
 	counter := &RowCounter{}
 	for _, table := range tables {
 		if table.Format == JSONLines {
@@ -31,7 +33,7 @@ func (c *RowCounter) Write(data []byte) (int, error) {
 	for index := range c.tables {
 		table := &c.tables[index]
 		if start, end := max(table.Offset-c.offset, 0), min(table.Offset+table.Size-c.offset, int64(len(data))); start < end {
-			table.addBytes(data[start:end])
+			table.AddBytes(data[start:end])
 		}
 	}
 	c.offset += int64(len(data))
@@ -42,7 +44,7 @@ func (c *RowCounter) Write(data []byte) (int, error) {
 func (c *RowCounter) GetCounts() map[string]int64 {
 	counts := map[string]int64{}
 	for _, table := range c.tables {
-		counts[table.GetFileName()] = table.rowCount
+		counts[table.GetFileName()] = table.RowCount
 	}
 	return counts
 }
@@ -56,20 +58,28 @@ func CountJSONRows(file *io.SectionReader, format pb.ChunkFormat) (map[string]in
 	return counter.GetCounts(), err
 }
 
-// tableRowCounter counts the lines that are not blank.
 type tableRowCounter struct {
 	Table
-	rowCount      int64
+	LineCounter
+}
+
+// LineCounter counts the rows of valid JSON Lines, which are the lines that are not blank.
+type LineCounter struct {
+	RowCount      int64
 	isLineCounted bool
 }
 
-func (c *tableRowCounter) addBytes(data []byte) {
+// AddBytes consumes the next bytes.
+func (c *LineCounter) AddBytes(data []byte) {
 	for line := range bytes.Lines(data) {
-		if !c.isLineCounted && len(bytes.TrimSpace(line)) > 0 {
-			c.rowCount, c.isLineCounted = c.rowCount+1, true
+		if !c.isLineCounted && slices.ContainsFunc(line, isRowByte) {
+			c.RowCount, c.isLineCounted = c.RowCount+1, true
 		}
 		if line[len(line)-1] == '\n' {
 			c.isLineCounted = false
 		}
 	}
 }
+
+// isRowByte is false for white space and for the bytes of a byte order mark.
+func isRowByte(value byte) bool { return strings.IndexByte(" \t\r\n\xef\xbb\xbf", value) < 0 }

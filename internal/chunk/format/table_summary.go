@@ -2,15 +2,14 @@ package format
 
 import (
 	"io"
-	"math"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file reads a Parquet or ZIP chunk with few ranged requests.
 
-// listTablesOfFormat represents a Parquet or JSON Lines chunk as one table without a name.
-func listTablesOfFormat(file *io.SectionReader, format pb.ChunkFormat) ([]Table, error) {
+// ListTablesOfFormat represents a Parquet or JSON Lines chunk as one table without a name.
+func ListTablesOfFormat(file *io.SectionReader, format pb.ChunkFormat) ([]Table, error) {
 	switch format {
 	case Zip:
 		return ListTables(file)
@@ -23,7 +22,7 @@ func listTablesOfFormat(file *io.SectionReader, format pb.ChunkFormat) ([]Table,
 // ReadTableSizes returns the rows of each Parquet table and the bytes of each JSON Lines
 // table, by Table.GetFileName.
 func ReadTableSizes(file *io.SectionReader, format pb.ChunkFormat) (map[string]int64, error) {
-	tables, err := listTablesOfFormat(file, format)
+	tables, err := ListTablesOfFormat(file, format)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +50,7 @@ func readRowCount(file *io.SectionReader) (rowCount int64, _ error) {
 		return 0, newParquetError("its footer cannot be decoded: %.200v", err)
 	}
 	for _, group := range metadata.RowGroups {
-		rowCount += min(max(group.NumRows, 0), math.MaxInt64-rowCount)
+		rowCount = addRowCount(rowCount, group.NumRows)
 	}
 	return rowCount, nil
 }
@@ -59,7 +58,7 @@ func readRowCount(file *io.SectionReader) (rowCount int64, _ error) {
 // ValidateKeys checks the tables of a Parquet or ZIP chunk against its range. It reads of a Parquet
 // table what ValidateParquet does, and of a JSON Lines table nothing unless readsJSONTables is set.
 func ValidateKeys(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string, readsJSONTables bool) (hasRows bool, _ error) {
-	tables, err := listTablesOfFormat(file, chunk.GetFormat())
+	tables, err := ListTablesOfFormat(file, chunk.GetFormat())
 	if err != nil {
 		return false, err
 	}
@@ -69,7 +68,8 @@ func ValidateKeys(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string, 
 		if table.Format == Parquet {
 			summary, err = ValidateParquet(table.Open(file), spec, keyField)
 		} else if readsJSONTables {
-			summary.HasRows, err = validateTable(table.Open(file), spec, keyField)
+			summary.RowCount, err = validateTable(table.Open(file), spec, keyField)
+			summary.HasRows = summary.RowCount > 0
 		}
 		if err != nil {
 			return false, table.annotateError(err)

@@ -204,33 +204,36 @@ func (t Table) annotateError(err error) error {
 }
 
 // validateTables checks each table as it would a chunk of that table's format.
-func validateTables(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) (hasRows bool, _ error) {
+func validateTables(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) (summaries []*pb.TableSummary, _ error) {
 	tables, err := ListTables(file)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	for _, table := range tables {
 		spec := &pb.ChunkSpec{Start: chunk.GetStart(), End: chunk.GetEnd(), Size: table.Size, Format: table.Format}
-		hasTableRows, err := validateTable(table.Open(file), spec, keyField)
+		rowCount, err := validateTable(table.Open(file), spec, keyField)
 		if err != nil {
-			return false, table.annotateError(err)
+			return nil, table.annotateError(err)
 		}
-		hasRows = hasRows || hasTableRows
+		summaries = append(summaries, table.Summarize(rowCount))
 	}
-	return hasRows, nil
+	return summaries, nil
 }
 
-func validateTable(file *io.SectionReader, spec *pb.ChunkSpec, keyField string) (hasRows bool, _ error) {
+func validateTable(file *io.SectionReader, spec *pb.ChunkSpec, keyField string) (rowCount int64, _ error) {
 	if spec.Format == Parquet {
 		summary, err := ValidateParquet(file, spec, keyField)
-		return summary.HasRows, err
+		return summary.RowCount, err
 	}
 	validator := NewValidator(spec, keyField)
 	if _, err := io.CopyBuffer(validator, file, make([]byte, min(spec.Size+1, rows.MaxLineSize/4))); err != nil {
-		return false, err
+		return 0, err
 	}
 	result, err := validator.Finish(file)
-	return !result.IsEmpty, err
+	if err != nil {
+		return 0, err
+	}
+	return result.Index.RowCount, nil
 }
 
 // readTableSchemas returns the format of each table under the key NAME + tableSeparator,

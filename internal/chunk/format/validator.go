@@ -27,6 +27,8 @@ type Result struct {
 	Index *rows.Index
 	// IsEmpty means that the object has no bytes or no rows.
 	IsEmpty bool
+	// Tables is the value of pb.ChunkSpec.Tables. It is nil for an opaque object.
+	Tables []*pb.TableSummary
 }
 
 // IsInvalid reports whether err is a defect of an object, and not a failure to read it.
@@ -99,7 +101,7 @@ func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 		return Result{}, v.addEncodingHint(err)
 	}
 	if index != nil {
-		return Result{Format: JSONLines, Index: index, IsEmpty: index.RowCount == 0}, nil
+		return Result{Format: JSONLines, Index: index, IsEmpty: index.RowCount == 0, Tables: SummarizeRows(index.RowCount)}, nil
 	}
 	result := Result{Format: v.chunk.GetFormat(), IsEmpty: v.size == 0}
 	if result.Format == Unspecified {
@@ -111,11 +113,13 @@ func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 	}
 	if result.Format == Zip {
 		file := io.NewSectionReader(object, 0, v.size)
-		hasRows, err := validateTables(file, v.chunk, v.keyField)
+		tables, err := validateTables(file, v.chunk, v.keyField)
 		if err == nil {
 			err = checkZipContents(file, v.chunk, v.keyField)
 		}
-		result.IsEmpty = err == nil && !hasRows
+		if err == nil {
+			result.IsEmpty, result.Tables = !HasRows(tables), tables
+		}
 		return result, err
 	}
 	if result.Format != Parquet {
@@ -123,7 +127,7 @@ func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 	}
 	summary, err := ValidateParquet(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
 	if err == nil {
-		result.IsEmpty = !summary.HasRows
+		result.IsEmpty, result.Tables = !summary.HasRows, SummarizeRows(summary.RowCount)
 		err = checkParquetContents(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
 	}
 	return result, err

@@ -2689,8 +2689,10 @@ type CatalogVersion struct {
 	NeedsSchemaCheck bool `protobuf:"varint,171,opt,name=needs_schema_check,json=needsSchemaCheck,proto3" json:"needs_schema_check,omitempty"`
 	// If it is a ZIP file, its AcceptSchema also awaits a comparison of its tables' sizes with those that they replace.
 	NeedsTableCheck bool `protobuf:"varint,172,opt,name=needs_table_check,json=needsTableCheck,proto3" json:"needs_table_check,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Empty if unknown; see ChunkSpec.
+	Tables        []*TableSummary `protobuf:"bytes,173,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogVersion) Reset() {
@@ -2870,6 +2872,13 @@ func (x *CatalogVersion) GetNeedsTableCheck() bool {
 	return false
 }
 
+func (x *CatalogVersion) GetTables() []*TableSummary {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 // VersionDetails has the fields that no settled version needs.
 type VersionDetails struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2885,8 +2894,10 @@ type VersionDetails struct {
 	Joined bool `protobuf:"varint,6,opt,name=joined,proto3" json:"joined,omitempty"`
 	// Of a pending version: see ChunkSpec.
 	OriginChecksum uint64 `protobuf:"fixed64,7,opt,name=origin_checksum,json=originChecksum,proto3" json:"origin_checksum,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of a pending part, or of its description.
+	PartClaims    *PartClaims `protobuf:"bytes,8,opt,name=part_claims,json=partClaims,proto3" json:"part_claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionDetails) Reset() {
@@ -2966,6 +2977,13 @@ func (x *VersionDetails) GetOriginChecksum() uint64 {
 		return x.OriginChecksum
 	}
 	return 0
+}
+
+func (x *VersionDetails) GetPartClaims() *PartClaims {
+	if x != nil {
+		return x.PartClaims
+	}
+	return nil
 }
 
 // DeletedRange holds the stamp of those of its keys that no visible chunk covers.
@@ -3990,7 +4008,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	" \x01(\x03H\x01R\n" +
 	"writtenEnd\x88\x01\x01B\x19\n" +
 	"\x17_frozen_hash_generationB\x0e\n" +
-	"\f_written_end\"\xe5\x05\n" +
+	"\f_written_end\"\x9b\x06\n" +
 	"\x0eCatalogVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\x04R\adataset\x12\x14\n" +
@@ -4016,7 +4034,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\vschema_hash\x18\xaa\x01 \x01(\x06R\n" +
 	"schemaHash\x12-\n" +
 	"\x12needs_schema_check\x18\xab\x01 \x01(\bR\x10needsSchemaCheck\x12+\n" +
-	"\x11needs_table_check\x18\xac\x01 \x01(\bR\x0fneedsTableCheckJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xfd\x01\n" +
+	"\x11needs_table_check\x18\xac\x01 \x01(\bR\x0fneedsTableCheck\x124\n" +
+	"\x06tables\x18\xad\x01 \x03(\v2\x1b.chunksched.v1.TableSummaryR\x06tablesJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xb9\x02\n" +
 	"\x0eVersionDetails\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12<\n" +
@@ -4027,7 +4046,9 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x05 \x01(\rR\tpartCount\x12\x16\n" +
 	"\x06joined\x18\x06 \x01(\bR\x06joined\x12'\n" +
-	"\x0forigin_checksum\x18\a \x01(\x06R\x0eoriginChecksum\"\x89\x01\n" +
+	"\x0forigin_checksum\x18\a \x01(\x06R\x0eoriginChecksum\x12:\n" +
+	"\vpart_claims\x18\b \x01(\v2\x19.chunksched.v1.PartClaimsR\n" +
+	"partClaims\"\x89\x01\n" +
 	"\fDeletedRange\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\x04R\adataset\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -4168,10 +4189,12 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*UsageAccount)(nil),            // 46: chunksched.v1.UsageAccount
 	(*ServedBatch)(nil),             // 47: chunksched.v1.ServedBatch
 	(*Patch)(nil),                   // 48: chunksched.v1.Patch
-	(ChangePriority)(0),             // 49: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 50: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 51: chunksched.v1.Change
-	(*WorkerContact)(nil),           // 52: chunksched.v1.WorkerContact
+	(*TableSummary)(nil),            // 49: chunksched.v1.TableSummary
+	(*PartClaims)(nil),              // 50: chunksched.v1.PartClaims
+	(ChangePriority)(0),             // 51: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 52: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 53: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 54: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
@@ -4232,23 +4255,25 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	48, // 55: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
 	45, // 56: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
 	26, // 57: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
-	25, // 58: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
-	49, // 59: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	50, // 60: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	50, // 61: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	51, // 62: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	50, // 63: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
-	50, // 64: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	25, // 65: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 66: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 67: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	52, // 68: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	52, // 69: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	49, // 58: chunksched.v1.CatalogVersion.tables:type_name -> chunksched.v1.TableSummary
+	25, // 59: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
+	50, // 60: chunksched.v1.VersionDetails.part_claims:type_name -> chunksched.v1.PartClaims
+	51, // 61: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	52, // 62: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	52, // 63: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	53, // 64: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	52, // 65: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
+	52, // 66: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	25, // 67: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 68: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 69: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	54, // 70: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	54, // 71: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }

@@ -1398,6 +1398,8 @@ type DownloadOrder struct {
 	Parts []*JoinedPart `protobuf:"bytes,14,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The parts' holders are busy, so the worker reads them only if the origin fails.
 	PrefersOrigin bool `protobuf:"varint,15,opt,name=prefers_origin,json=prefersOrigin,proto3" json:"prefers_origin,omitempty"`
+	// Set for a part of a pending version whose publisher has stated them.
+	PartClaims    *PartClaims `protobuf:"bytes,40,opt,name=part_claims,json=partClaims,proto3" json:"part_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1528,6 +1530,13 @@ func (x *DownloadOrder) GetPrefersOrigin() bool {
 		return x.PrefersOrigin
 	}
 	return false
+}
+
+func (x *DownloadOrder) GetPartClaims() *PartClaims {
+	if x != nil {
+		return x.PartClaims
+	}
+	return nil
 }
 
 type JoinedPart struct {
@@ -5037,7 +5046,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12\x1a\n" +
 	"\breplaced\x18\x03 \x01(\bR\breplaced\x128\n" +
-	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownloadJ\x04\b\x05\x10\x06\"\xbe\x04\n" +
+	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownloadJ\x04\b\x05\x10\x06\"\xfa\x04\n" +
 	"\rDownloadOrder\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
@@ -5056,7 +5065,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\vobject_size\x18\r \x01(\x03R\n" +
 	"objectSize\x12/\n" +
 	"\x05parts\x18\x0e \x03(\v2\x19.chunksched.v1.JoinedPartR\x05parts\x12%\n" +
-	"\x0eprefers_origin\x18\x0f \x01(\bR\rprefersOriginJ\x04\b\v\x10\f\"\x86\x01\n" +
+	"\x0eprefers_origin\x18\x0f \x01(\bR\rprefersOrigin\x12:\n" +
+	"\vpart_claims\x18( \x01(\v2\x19.chunksched.v1.PartClaimsR\n" +
+	"partClaimsJ\x04\b\v\x10\f\"\x86\x01\n" +
 	"\n" +
 	"JoinedPart\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -5462,15 +5473,16 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(ReplicaState)(0),               // 65: chunksched.v1.ReplicaState
 	(*ChunkSpec)(nil),               // 66: chunksched.v1.ChunkSpec
 	(Reason)(0),                     // 67: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 68: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 69: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 70: google.protobuf.Duration
-	(*Dataset)(nil),                 // 71: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 72: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 73: chunksched.v1.Liveness
-	(*Relay)(nil),                   // 74: chunksched.v1.Relay
-	(ObjectState)(0),                // 75: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 76: chunksched.v1.AcceptSchema
+	(*PartClaims)(nil),              // 68: chunksched.v1.PartClaims
+	(*WorkerSpec)(nil),              // 69: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 70: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 71: google.protobuf.Duration
+	(*Dataset)(nil),                 // 72: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 73: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 74: chunksched.v1.Liveness
+	(*Relay)(nil),                   // 75: chunksched.v1.Relay
+	(ObjectState)(0),                // 76: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 77: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	4,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
@@ -5499,93 +5511,94 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	39, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	24, // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	17, // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	39, // 26: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
-	3,  // 27: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	68, // 28: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	20, // 29: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	21, // 30: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	22, // 31: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	19, // 32: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	10, // 33: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
-	0,  // 34: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 35: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	69, // 36: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	39, // 37: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	27, // 38: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	16, // 39: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 40: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	35, // 41: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	5,  // 42: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	37, // 43: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	8,  // 44: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	7,  // 45: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	4,  // 46: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	34, // 47: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	32, // 48: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
-	30, // 49: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
-	31, // 50: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
-	33, // 51: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
-	36, // 52: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	70, // 53: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	19, // 54: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	19, // 55: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	19, // 56: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	19, // 57: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	61, // 58: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	71, // 59: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	39, // 60: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	40, // 61: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	38, // 62: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	72, // 63: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	73, // 64: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	74, // 65: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	72, // 66: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	46, // 67: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	18, // 68: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	35, // 69: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	42, // 70: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	75, // 71: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	72, // 72: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	76, // 73: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	57, // 74: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	58, // 75: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	45, // 76: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	59, // 77: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	44, // 78: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
-	67, // 79: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
-	66, // 80: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	66, // 81: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	66, // 82: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	60, // 83: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	66, // 84: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27, // 85: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	74, // 86: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	74, // 87: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11, // 88: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28, // 89: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23, // 90: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25, // 91: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	41, // 92: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	48, // 93: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	50, // 94: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	51, // 95: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	53, // 96: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	55, // 97: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12, // 98: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29, // 99: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24, // 100: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26, // 101: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	47, // 102: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	49, // 103: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	42, // 104: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	52, // 105: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	54, // 106: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	56, // 107: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	98, // [98:108] is the sub-list for method output_type
-	88, // [88:98] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	68, // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
+	39, // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
+	3,  // 28: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	69, // 29: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	20, // 30: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	21, // 31: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	22, // 32: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	19, // 33: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	10, // 34: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	0,  // 35: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 36: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	70, // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	39, // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	27, // 39: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	16, // 40: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 41: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	35, // 42: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	5,  // 43: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	37, // 44: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	8,  // 45: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	7,  // 46: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	4,  // 47: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
+	34, // 48: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	32, // 49: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
+	30, // 50: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
+	31, // 51: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
+	33, // 52: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
+	36, // 53: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	71, // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	19, // 55: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	19, // 56: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	19, // 57: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	19, // 58: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	61, // 59: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	72, // 60: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	39, // 61: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	40, // 62: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	38, // 63: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	73, // 64: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	74, // 65: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	75, // 66: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	73, // 67: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	46, // 68: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	18, // 69: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	35, // 70: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	42, // 71: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	76, // 72: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	73, // 73: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	77, // 74: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	57, // 75: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	58, // 76: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	45, // 77: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	59, // 78: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	44, // 79: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
+	67, // 80: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
+	66, // 81: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	66, // 82: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	66, // 83: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	60, // 84: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	66, // 85: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27, // 86: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	75, // 87: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	75, // 88: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11, // 89: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28, // 90: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23, // 91: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25, // 92: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	41, // 93: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	48, // 94: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	50, // 95: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	51, // 96: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	53, // 97: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	55, // 98: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12, // 99: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29, // 100: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24, // 101: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26, // 102: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	47, // 103: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	49, // 104: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	42, // 105: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	52, // 106: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	54, // 107: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	56, // 108: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	99, // [99:109] is the sub-list for method output_type
+	89, // [89:99] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }

@@ -862,6 +862,9 @@ type ChunkSpec struct {
 	SchemaHash uint64 `protobuf:"fixed64,170,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
 	// KEY_FIELD:START:END, if the publisher has validated the object's rows for those.
 	ValidatedKeys string `protobuf:"bytes,171,opt,name=validated_keys,json=validatedKeys,proto3" json:"validated_keys,omitempty"`
+	// Optional: the rows of a JSON Lines or Parquet chunk, or of each table of a ZIP chunk in the order of
+	// their names. Holders confirm them. Without them, the leader reads a correction to count its rows.
+	Tables        []*TableSummary `protobuf:"bytes,172,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +990,83 @@ func (x *ChunkSpec) GetValidatedKeys() string {
 	return ""
 }
 
+func (x *ChunkSpec) GetTables() []*TableSummary {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+// TableSummary has what the guard against shrinking compares. A chunk that is no ZIP file sets only row_count.
+type TableSummary struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RowCount int64                  `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Format   ChunkFormat            `protobuf:"varint,3,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	// The bytes of a JSON Lines table. Zero for Parquet.
+	Size          int64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableSummary) Reset() {
+	*x = TableSummary{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableSummary) ProtoMessage() {}
+
+func (x *TableSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableSummary.ProtoReflect.Descriptor instead.
+func (*TableSummary) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TableSummary) GetRowCount() int64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *TableSummary) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TableSummary) GetFormat() ChunkFormat {
+	if x != nil {
+		return x.Format
+	}
+	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+}
+
+func (x *TableSummary) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // ChunkPart is a byte range of a chunk's object, which follows that of the previous part.
 type ChunkPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -994,14 +1074,19 @@ type ChunkPart struct {
 	Sha256 string                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Root   string                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
 	// Set if the object is cut between keys.
-	Keys          *KeyRange `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	Keys *KeyRange `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	// Optional, for all parts or none: the state of the object's SHA-256 after this part, in hexadecimal. That is
+	// its eight words in big-endian order, and the bytes of its unfinished block. Without it, the leader reads the object.
+	Sha256State string `protobuf:"bytes,5,opt,name=sha256_state,json=sha256State,proto3" json:"sha256_state,omitempty"`
+	// With sha256_state and ChunkSpec.tables: the JSON Lines in this part, in the order of their offsets.
+	RowSpans      []*RowSpan `protobuf:"bytes,6,rep,name=row_spans,json=rowSpans,proto3" json:"row_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChunkPart) Reset() {
 	*x = ChunkPart{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[5]
+	mi := &file_chunksched_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1098,7 @@ func (x *ChunkPart) String() string {
 func (*ChunkPart) ProtoMessage() {}
 
 func (x *ChunkPart) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[5]
+	mi := &file_chunksched_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1111,7 @@ func (x *ChunkPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkPart.ProtoReflect.Descriptor instead.
 func (*ChunkPart) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChunkPart) GetSize() int64 {
@@ -1057,6 +1142,161 @@ func (x *ChunkPart) GetKeys() *KeyRange {
 	return nil
 }
 
+func (x *ChunkPart) GetSha256State() string {
+	if x != nil {
+		return x.Sha256State
+	}
+	return ""
+}
+
+func (x *ChunkPart) GetRowSpans() []*RowSpan {
+	if x != nil {
+		return x.RowSpans
+	}
+	return nil
+}
+
+// RowSpan is a run of whole lines of one JSON Lines table. The spans of a table tile its bytes, and the chunk's keys.
+type RowSpan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the object.
+	Offset        int64     `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size          int64     `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Keys          *KeyRange `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	RowCount      int64     `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowSpan) Reset() {
+	*x = RowSpan{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowSpan) ProtoMessage() {}
+
+func (x *RowSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowSpan.ProtoReflect.Descriptor instead.
+func (*RowSpan) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RowSpan) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *RowSpan) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *RowSpan) GetKeys() *KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *RowSpan) GetRowCount() int64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+// PartClaims is what each holder of a new chunk's part confirms, in addition to the part's own hashes.
+type PartClaims struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The part's bytes lead from the first to the second; see ChunkPart.sha256_state. The first part has no start_state.
+	StartState []byte     `protobuf:"bytes,1,opt,name=start_state,json=startState,proto3" json:"start_state,omitempty"`
+	EndState   []byte     `protobuf:"bytes,2,opt,name=end_state,json=endState,proto3" json:"end_state,omitempty"`
+	RowSpans   []*RowSpan `protobuf:"bytes,3,rep,name=row_spans,json=rowSpans,proto3" json:"row_spans,omitempty"`
+	// The range of the whole chunk.
+	ChunkKeys     *KeyRange `protobuf:"bytes,4,opt,name=chunk_keys,json=chunkKeys,proto3" json:"chunk_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartClaims) Reset() {
+	*x = PartClaims{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartClaims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartClaims) ProtoMessage() {}
+
+func (x *PartClaims) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartClaims.ProtoReflect.Descriptor instead.
+func (*PartClaims) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PartClaims) GetStartState() []byte {
+	if x != nil {
+		return x.StartState
+	}
+	return nil
+}
+
+func (x *PartClaims) GetEndState() []byte {
+	if x != nil {
+		return x.EndState
+	}
+	return nil
+}
+
+func (x *PartClaims) GetRowSpans() []*RowSpan {
+	if x != nil {
+		return x.RowSpans
+	}
+	return nil
+}
+
+func (x *PartClaims) GetChunkKeys() *KeyRange {
+	if x != nil {
+		return x.ChunkKeys
+	}
+	return nil
+}
+
 // Patch is an object in the origin that turns its bases into a chunk.
 type Patch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1070,7 +1310,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[6]
+	mi := &file_chunksched_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1322,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[6]
+	mi := &file_chunksched_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1335,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Patch) GetBaseSha256() []string {
@@ -1155,7 +1395,7 @@ type WorkerSpec struct {
 
 func (x *WorkerSpec) Reset() {
 	*x = WorkerSpec{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[7]
+	mi := &file_chunksched_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1407,7 @@ func (x *WorkerSpec) String() string {
 func (*WorkerSpec) ProtoMessage() {}
 
 func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[7]
+	mi := &file_chunksched_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1420,7 @@ func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSpec.ProtoReflect.Descriptor instead.
 func (*WorkerSpec) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkerSpec) GetAddress() string {
@@ -1306,7 +1546,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	mi := &file_chunksched_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1558,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	mi := &file_chunksched_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1571,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WorkerStatus) GetLiveness() Liveness {
@@ -1412,7 +1652,7 @@ type WorkerRoute struct {
 
 func (x *WorkerRoute) Reset() {
 	*x = WorkerRoute{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	mi := &file_chunksched_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1664,7 @@ func (x *WorkerRoute) String() string {
 func (*WorkerRoute) ProtoMessage() {}
 
 func (x *WorkerRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	mi := &file_chunksched_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1677,7 @@ func (x *WorkerRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRoute.ProtoReflect.Descriptor instead.
 func (*WorkerRoute) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WorkerRoute) GetReason() string {
@@ -1473,7 +1713,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[10]
+	mi := &file_chunksched_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1725,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[10]
+	mi := &file_chunksched_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1738,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Relay) GetName() string {
@@ -1532,7 +1772,7 @@ type RelayList struct {
 
 func (x *RelayList) Reset() {
 	*x = RelayList{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[11]
+	mi := &file_chunksched_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1784,7 @@ func (x *RelayList) String() string {
 func (*RelayList) ProtoMessage() {}
 
 func (x *RelayList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[11]
+	mi := &file_chunksched_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1797,7 @@ func (x *RelayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayList.ProtoReflect.Descriptor instead.
 func (*RelayList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RelayList) GetRelays() []*Relay {
@@ -1621,7 +1861,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[12]
+	mi := &file_chunksched_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1873,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[12]
+	mi := &file_chunksched_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1886,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeRequest) GetDataset() string {
@@ -1852,7 +2092,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[13]
+	mi := &file_chunksched_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2104,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[13]
+	mi := &file_chunksched_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2117,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Change) GetId() uint64 {
@@ -2103,7 +2343,7 @@ type ChangePhase struct {
 
 func (x *ChangePhase) Reset() {
 	*x = ChangePhase{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[14]
+	mi := &file_chunksched_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2355,7 @@ func (x *ChangePhase) String() string {
 func (*ChangePhase) ProtoMessage() {}
 
 func (x *ChangePhase) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[14]
+	mi := &file_chunksched_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2368,7 @@ func (x *ChangePhase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePhase.ProtoReflect.Descriptor instead.
 func (*ChangePhase) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangePhase) GetName() string {
@@ -2165,7 +2405,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[15]
+	mi := &file_chunksched_v1_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2417,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[15]
+	mi := &file_chunksched_v1_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2430,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Conflict) GetKind() ConflictKind {
@@ -2255,7 +2495,7 @@ type AcceptSchema struct {
 
 func (x *AcceptSchema) Reset() {
 	*x = AcceptSchema{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[16]
+	mi := &file_chunksched_v1_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2507,7 @@ func (x *AcceptSchema) String() string {
 func (*AcceptSchema) ProtoMessage() {}
 
 func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[16]
+	mi := &file_chunksched_v1_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2520,7 @@ func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptSchema.ProtoReflect.Descriptor instead.
 func (*AcceptSchema) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcceptSchema) GetVersion() uint64 {
@@ -2316,7 +2556,7 @@ type WorkerContact struct {
 
 func (x *WorkerContact) Reset() {
 	*x = WorkerContact{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[17]
+	mi := &file_chunksched_v1_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2568,7 @@ func (x *WorkerContact) String() string {
 func (*WorkerContact) ProtoMessage() {}
 
 func (x *WorkerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[17]
+	mi := &file_chunksched_v1_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2581,7 @@ func (x *WorkerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerContact.ProtoReflect.Descriptor instead.
 func (*WorkerContact) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WorkerContact) GetName() string {
@@ -2392,7 +2632,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x06_parts\":\n" +
 	"\x0eFormerKeyField\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\"\xb1\x03\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\xe7\x03\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x10\n" +
@@ -2407,12 +2647,33 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x0forigin_checksum\x18g \x01(\x06R\x0eoriginChecksum\x12 \n" +
 	"\vschema_hash\x18\xaa\x01 \x01(\x06R\n" +
 	"schemaHash\x12&\n" +
-	"\x0evalidated_keys\x18\xab\x01 \x01(\tR\rvalidatedKeysJ\x04\bf\x10g\"x\n" +
+	"\x0evalidated_keys\x18\xab\x01 \x01(\tR\rvalidatedKeys\x124\n" +
+	"\x06tables\x18\xac\x01 \x03(\v2\x1b.chunksched.v1.TableSummaryR\x06tablesJ\x04\bf\x10g\"\x87\x01\n" +
+	"\fTableSummary\x12\x1b\n" +
+	"\trow_count\x18\x01 \x01(\x03R\browCount\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
+	"\x06format\x18\x03 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x03R\x04size\"\xd0\x01\n" +
 	"\tChunkPart\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x12+\n" +
-	"\x04keys\x18\x04 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\"N\n" +
+	"\x04keys\x18\x04 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x12!\n" +
+	"\fsha256_state\x18\x05 \x01(\tR\vsha256State\x123\n" +
+	"\trow_spans\x18\x06 \x03(\v2\x16.chunksched.v1.RowSpanR\browSpans\"\x7f\n" +
+	"\aRowSpan\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12+\n" +
+	"\x04keys\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x12\x1b\n" +
+	"\trow_count\x18\x04 \x01(\x03R\browCount\"\xb7\x01\n" +
+	"\n" +
+	"PartClaims\x12\x1f\n" +
+	"\vstart_state\x18\x01 \x01(\fR\n" +
+	"startState\x12\x1b\n" +
+	"\tend_state\x18\x02 \x01(\fR\bendState\x123\n" +
+	"\trow_spans\x18\x03 \x03(\v2\x16.chunksched.v1.RowSpanR\browSpans\x126\n" +
+	"\n" +
+	"chunk_keys\x18\x04 \x01(\v2\x17.chunksched.v1.KeyRangeR\tchunkKeys\"N\n" +
 	"\x05Patch\x12\x1f\n" +
 	"\vbase_sha256\x18\x01 \x03(\tR\n" +
 	"baseSha256\x12\x10\n" +
@@ -2616,7 +2877,7 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),       // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),       // 1: chunksched.v1.ObjectState
@@ -2632,47 +2893,56 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*Dataset)(nil),        // 11: chunksched.v1.Dataset
 	(*FormerKeyField)(nil), // 12: chunksched.v1.FormerKeyField
 	(*ChunkSpec)(nil),      // 13: chunksched.v1.ChunkSpec
-	(*ChunkPart)(nil),      // 14: chunksched.v1.ChunkPart
-	(*Patch)(nil),          // 15: chunksched.v1.Patch
-	(*WorkerSpec)(nil),     // 16: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),   // 17: chunksched.v1.WorkerStatus
-	(*WorkerRoute)(nil),    // 18: chunksched.v1.WorkerRoute
-	(*Relay)(nil),          // 19: chunksched.v1.Relay
-	(*RelayList)(nil),      // 20: chunksched.v1.RelayList
-	(*ChangeRequest)(nil),  // 21: chunksched.v1.ChangeRequest
-	(*Change)(nil),         // 22: chunksched.v1.Change
-	(*ChangePhase)(nil),    // 23: chunksched.v1.ChangePhase
-	(*Conflict)(nil),       // 24: chunksched.v1.Conflict
-	(*AcceptSchema)(nil),   // 25: chunksched.v1.AcceptSchema
-	(*WorkerContact)(nil),  // 26: chunksched.v1.WorkerContact
-	nil,                    // 27: chunksched.v1.Settings.ValuesEntry
+	(*TableSummary)(nil),   // 14: chunksched.v1.TableSummary
+	(*ChunkPart)(nil),      // 15: chunksched.v1.ChunkPart
+	(*RowSpan)(nil),        // 16: chunksched.v1.RowSpan
+	(*PartClaims)(nil),     // 17: chunksched.v1.PartClaims
+	(*Patch)(nil),          // 18: chunksched.v1.Patch
+	(*WorkerSpec)(nil),     // 19: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),   // 20: chunksched.v1.WorkerStatus
+	(*WorkerRoute)(nil),    // 21: chunksched.v1.WorkerRoute
+	(*Relay)(nil),          // 22: chunksched.v1.Relay
+	(*RelayList)(nil),      // 23: chunksched.v1.RelayList
+	(*ChangeRequest)(nil),  // 24: chunksched.v1.ChangeRequest
+	(*Change)(nil),         // 25: chunksched.v1.Change
+	(*ChangePhase)(nil),    // 26: chunksched.v1.ChangePhase
+	(*Conflict)(nil),       // 27: chunksched.v1.Conflict
+	(*AcceptSchema)(nil),   // 28: chunksched.v1.AcceptSchema
+	(*WorkerContact)(nil),  // 29: chunksched.v1.WorkerContact
+	nil,                    // 30: chunksched.v1.Settings.ValuesEntry
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	27, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	30, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	12, // 2: chunksched.v1.Dataset.former_key_fields:type_name -> chunksched.v1.FormerKeyField
 	0,  // 3: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
-	15, // 4: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
-	14, // 5: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
-	10, // 6: chunksched.v1.ChunkPart.keys:type_name -> chunksched.v1.KeyRange
-	5,  // 7: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
-	18, // 8: chunksched.v1.WorkerStatus.route:type_name -> chunksched.v1.WorkerRoute
-	19, // 9: chunksched.v1.WorkerRoute.relays:type_name -> chunksched.v1.Relay
-	19, // 10: chunksched.v1.RelayList.relays:type_name -> chunksched.v1.Relay
-	13, // 11: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
-	10, // 12: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
-	6,  // 13: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
-	7,  // 14: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
-	6,  // 15: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
-	10, // 16: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
-	23, // 17: chunksched.v1.Change.timeline:type_name -> chunksched.v1.ChangePhase
-	8,  // 18: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
-	10, // 19: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 4: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
+	15, // 5: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
+	14, // 6: chunksched.v1.ChunkSpec.tables:type_name -> chunksched.v1.TableSummary
+	0,  // 7: chunksched.v1.TableSummary.format:type_name -> chunksched.v1.ChunkFormat
+	10, // 8: chunksched.v1.ChunkPart.keys:type_name -> chunksched.v1.KeyRange
+	16, // 9: chunksched.v1.ChunkPart.row_spans:type_name -> chunksched.v1.RowSpan
+	10, // 10: chunksched.v1.RowSpan.keys:type_name -> chunksched.v1.KeyRange
+	16, // 11: chunksched.v1.PartClaims.row_spans:type_name -> chunksched.v1.RowSpan
+	10, // 12: chunksched.v1.PartClaims.chunk_keys:type_name -> chunksched.v1.KeyRange
+	5,  // 13: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
+	21, // 14: chunksched.v1.WorkerStatus.route:type_name -> chunksched.v1.WorkerRoute
+	22, // 15: chunksched.v1.WorkerRoute.relays:type_name -> chunksched.v1.Relay
+	22, // 16: chunksched.v1.RelayList.relays:type_name -> chunksched.v1.Relay
+	13, // 17: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
+	10, // 18: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
+	6,  // 19: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
+	7,  // 20: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
+	6,  // 21: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
+	10, // 22: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
+	26, // 23: chunksched.v1.Change.timeline:type_name -> chunksched.v1.ChangePhase
+	8,  // 24: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
+	10, // 25: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_types_proto_init() }
@@ -2681,14 +2951,14 @@ func file_chunksched_v1_types_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_msgTypes[2].OneofWrappers = []any{}
-	file_chunksched_v1_types_proto_msgTypes[12].OneofWrappers = []any{}
+	file_chunksched_v1_types_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
