@@ -1005,8 +1005,11 @@ type CollectOriginResponse struct {
 	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// The uploads of this page that only force would include.
 	InheritedCount uint32 `protobuf:"varint,3,opt,name=inherited_count,json=inheritedCount,proto3" json:"inherited_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The bytes of objects that a versioned bucket keeps as noncurrent versions, until its lifecycle rule expires them.
+	// Zero in a dry run.
+	NoncurrentBytes int64 `protobuf:"varint,4,opt,name=noncurrent_bytes,json=noncurrentBytes,proto3" json:"noncurrent_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CollectOriginResponse) Reset() {
@@ -1056,6 +1059,13 @@ func (x *CollectOriginResponse) GetNextCursor() string {
 func (x *CollectOriginResponse) GetInheritedCount() uint32 {
 	if x != nil {
 		return x.InheritedCount
+	}
+	return 0
+}
+
+func (x *CollectOriginResponse) GetNoncurrentBytes() int64 {
+	if x != nil {
+		return x.NoncurrentBytes
 	}
 	return 0
 }
@@ -1125,8 +1135,10 @@ type CreateUploadRequest struct {
 	PartMd5 [][]byte `protobuf:"bytes,5,rep,name=part_md5,json=partMd5,proto3" json:"part_md5,omitempty"`
 	// Permits an answer with needs_confirmation, which precedes the write to the archive. It acknowledges nothing: ConfirmUpload does.
 	SkipArchiveWait bool `protobuf:"varint,20,opt,name=skip_archive_wait,json=skipArchiveWait,proto3" json:"skip_archive_wait,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of an earlier response, whose URLs have expired. The response has new URLs for that upload, which keeps its parts.
+	UploadId      string `protobuf:"bytes,21,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateUploadRequest) Reset() {
@@ -1199,6 +1211,13 @@ func (x *CreateUploadRequest) GetSkipArchiveWait() bool {
 		return x.SkipArchiveWait
 	}
 	return false
+}
+
+func (x *CreateUploadRequest) GetUploadId() string {
+	if x != nil {
+		return x.UploadId
+	}
+	return ""
 }
 
 type CreateUploadResponse struct {
@@ -2949,8 +2968,8 @@ type GetStatusResponse struct {
 	AwaitedClusterId string `protobuf:"bytes,37,opt,name=awaited_cluster_id,json=awaitedClusterId,proto3" json:"awaited_cluster_id,omitempty"`
 	// What a restore in progress is waiting for.
 	RestoreWaitingReason string `protobuf:"bytes,38,opt,name=restore_waiting_reason,json=restoreWaitingReason,proto3" json:"restore_waiting_reason,omitempty"`
-	// The last error, while so many workers' downloads from the origin fail that the
-	// fault is not theirs.
+	// The last error, while an origin does not answer the leader, or so many workers' downloads from it fail
+	// that the fault is not theirs.
 	OriginProblem string `protobuf:"bytes,39,opt,name=origin_problem,json=originProblem,proto3" json:"origin_problem,omitempty"`
 	// The gateway names under which several processes report at once. Each counts as one gateway.
 	SharedGatewayNames []string       `protobuf:"bytes,50,rep,name=shared_gateway_names,json=sharedGatewayNames,proto3" json:"shared_gateway_names,omitempty"`
@@ -4020,8 +4039,10 @@ type WorkerInfo struct {
 	// Bytes per second in the last seconds of downloading. Absent until this leader has measured it.
 	DownloadRate *float64 `protobuf:"fixed64,12,opt,name=download_rate,json=downloadRate,proto3,oneof" json:"download_rate,omitempty"`
 	// As in GetStatusResponse.faulty_workers.
-	Problem       string `protobuf:"bytes,13,opt,name=problem,proto3" json:"problem,omitempty"`
-	Revoked       bool   `protobuf:"varint,14,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Problem string `protobuf:"bytes,13,opt,name=problem,proto3" json:"problem,omitempty"`
+	Revoked bool   `protobuf:"varint,14,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Time since the first commit above applied, or since this leader's start if that is later.
+	LagSeconds    float64 `protobuf:"fixed64,15,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4154,6 +4175,13 @@ func (x *WorkerInfo) GetRevoked() bool {
 	return false
 }
 
+func (x *WorkerInfo) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
 type GatewayInfo struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4162,6 +4190,8 @@ type GatewayInfo struct {
 	Site    string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	// It has stopped reporting. It stays listed until it returns, or is marked dead or revoked.
 	Silent bool `protobuf:"varint,5,opt,name=silent,proto3" json:"silent,omitempty"`
+	// As in WorkerInfo.
+	LagSeconds float64 `protobuf:"fixed64,6,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// The host:port at which it relays, or empty.
 	RelayAddress  string `protobuf:"bytes,210,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4231,6 +4261,13 @@ func (x *GatewayInfo) GetSilent() bool {
 		return x.Silent
 	}
 	return false
+}
+
+func (x *GatewayInfo) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
 }
 
 func (x *GatewayInfo) GetRelayAddress() string {
@@ -5288,15 +5325,16 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x12\x17\n" +
 	"\acall_id\x18\b \x01(\tR\x06callId\x12#\n" +
 	"\rprevious_call\x18\t \x01(\x06R\fpreviousCallB\x1a\n" +
-	"\x18_older_than_milliseconds\"\x98\x01\n" +
+	"\x18_older_than_milliseconds\"\xc3\x01\n" +
 	"\x15CollectOriginResponse\x125\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.chunksched.v1.OriginObjectR\aobjects\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12'\n" +
-	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\"4\n" +
+	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\x12)\n" +
+	"\x10noncurrent_bytes\x18\x04 \x01(\x03R\x0fnoncurrentBytes\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\xc8\x01\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\xe5\x01\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -5305,7 +5343,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x19\n" +
 	"\bpart_md5\x18\x05 \x03(\fR\apartMd5\x12*\n" +
-	"\x11skip_archive_wait\x18\x14 \x01(\bR\x0fskipArchiveWaitJ\x04\b\x06\x10\r\"\xf4\x01\n" +
+	"\x11skip_archive_wait\x18\x14 \x01(\bR\x0fskipArchiveWait\x12\x1b\n" +
+	"\tupload_id\x18\x15 \x01(\tR\buploadIdJ\x04\b\x06\x10\r\"\xf4\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -5542,7 +5581,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"schedulers\x18\x01 \x03(\v2\x1c.chunksched.v1.SchedulerInfoR\n" +
 	"schedulers\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.chunksched.v1.WorkerInfoR\aworkers\x126\n" +
-	"\bgateways\x18\x03 \x03(\v2\x1a.chunksched.v1.GatewayInfoR\bgateways\"\xf7\x03\n" +
+	"\bgateways\x18\x03 \x03(\v2\x1a.chunksched.v1.GatewayInfoR\bgateways\"\x98\x04\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -5560,14 +5599,18 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0edownload_count\x18\v \x01(\rR\rdownloadCount\x12(\n" +
 	"\rdownload_rate\x18\f \x01(\x01H\x00R\fdownloadRate\x88\x01\x01\x12\x18\n" +
 	"\aproblem\x18\r \x01(\tR\aproblem\x12\x18\n" +
-	"\arevoked\x18\x0e \x01(\bR\arevokedB\x10\n" +
-	"\x0e_download_rate\"\xa7\x01\n" +
+	"\arevoked\x18\x0e \x01(\bR\arevoked\x12\x1f\n" +
+	"\vlag_seconds\x18\x0f \x01(\x01R\n" +
+	"lagSecondsB\x10\n" +
+	"\x0e_download_rate\"\xc8\x01\n" +
 	"\vGatewayInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
 	"\alagging\x18\x03 \x01(\bR\alagging\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
-	"\x06silent\x18\x05 \x01(\bR\x06silent\x12$\n" +
+	"\x06silent\x18\x05 \x01(\bR\x06silent\x12\x1f\n" +
+	"\vlag_seconds\x18\x06 \x01(\x01R\n" +
+	"lagSeconds\x12$\n" +
 	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\"~\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
