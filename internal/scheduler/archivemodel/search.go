@@ -1,6 +1,6 @@
-// Package archivemodel checks the recovery from the archive on two abstract models: one of
-// its segments, and one of the fence of a former leader. Each Raft history is a single
-// process here; package recoverymodel checks the members of one history.
+// Package archivemodel checks the recovery from the archive on abstract models: of its segments, of the fence
+// of a former leader, of the committee's leases, and of the rules in package generation. Each Raft history is
+// a single process here; package recoverymodel checks the members of one history.
 //
 // A recovery may start in any state, so no result depends on the rule that triggers one.
 package archivemodel

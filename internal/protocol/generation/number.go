@@ -1,0 +1,94 @@
+// Package generation has the rules that tie snapshot numbers to the archive. It has no I/O or clock.
+//
+//   - A snapshot number is a generation and a step. Equal generations have equal contents (this file).
+//   - A Queue holds the generations that commits have reserved, and says when each may be published and released.
+//   - A History identifies the archive's records, and a Position is a point in one. Nodes store and return positions.
+//   - History.Resolve is the only rule for lost history, and History.StartLineage the only way to accept a loss.
+//
+// Package archivemodel executes these rules under faults. journal/generations.md has the reasons.
+package generation
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// StepBits is the number of low bits of a snapshot number that count the commits within a generation.
+	StepBits = 20
+	// MaxStep is the last step of a generation.
+	MaxStep = 1<<StepBits - 1
+	// MaxNumber is the largest integer that every JSON parser reads exactly.
+	MaxNumber = 1<<53 - 1
+	// MaxGeneration is the generation of MaxNumber.
+	MaxGeneration = MaxNumber >> StepBits
+	// Interval is the least average time between two generations.
+	Interval = 50 * time.Millisecond
+	// SealIDGap is what a seal adds to the last version ID and change ID. It exceeds every unarchived backlog.
+	SealIDGap = 1 << 32
+
+	// rolloverStep leaves over twelve days of one commit a second, for an outage of the archive.
+	rolloverStep = 1 << 12
+	// maxClockDifference is that of two wall clocks within the fault model.
+	maxClockDifference = 48 * time.Hour
+	// minLifetime is what a conversion must leave at one generation in each Interval.
+	minLifetime = 10 * 365 * 24 * time.Hour
+)
+
+// ErrExhausted means that a number would exceed MaxNumber.
+var ErrExhausted = errors.New("the snapshot numbers are exhausted")
+
+// GetGeneration returns the generation of a snapshot number.
+func GetGeneration(number uint64) uint64 { return number >> StepBits }
+
+// GetFirstNumber returns the snapshot number that publishes a generation.
+func GetFirstNumber(generation uint64) uint64 { return generation << StepBits }
+
+// ComputeNextStep returns the number of a commit that publishes no generation. It fails after MaxStep.
+func ComputeNextStep(number uint64) (uint64, error) {
+	if number&MaxStep == MaxStep {
+		return 0, fmt.Errorf("generation %d has used all %d steps, and the next one needs the archive", GetGeneration(number), MaxStep)
+	}
+	return number + 1, nil
+}
+
+// NeedsRollover reports whether the leader must reserve an empty generation, unless one is already reserved.
+func NeedsRollover(number uint64) bool { return number&MaxStep >= rolloverStep }
+
+// ComputeReservationDelay returns how long a commit must wait before it reserves the generation next. sinceSeal is the
+// committed monotonic time since sealGeneration, so no wall clock can delay a change or raise the rate.
+func ComputeReservationDelay(next, sealGeneration uint64, sinceSeal time.Duration) (time.Duration, error) {
+	if next > MaxGeneration {
+		return 0, fmt.Errorf("generation %d: %w", next, ErrExhausted)
+	}
+	return max(time.Duration(next-sealGeneration)*Interval-sinceSeal, 0), nil
+}
+
+// Anchor bounds the generations of every history of a cluster by the wall clock. It never changes: histories that
+// start from different backups can avoid each other's numbers only if they share one bound.
+type Anchor struct {
+	Generation uint64
+	Time       time.Time
+}
+
+// NewAnchor starts the generations of a cluster whose last number is lastNumber, which is zero for a new
+// one. Anchor.Generation is the first, so every earlier number stays below all later ones.
+func NewAnchor(lastNumber uint64, now time.Time) (Anchor, error) {
+	anchor := Anchor{Generation: GetGeneration(lastNumber) + 1, Time: now}
+	if _, err := anchor.ComputeGenerationAfterLoss(0, now.Add(minLifetime)); err != nil {
+		return Anchor{}, fmt.Errorf("snapshot number %d leaves fewer generations than ten years need: %w", lastNumber, ErrExhausted)
+	}
+	return anchor, nil
+}
+
+// ComputeGenerationAfterLoss returns the generation of a seal that may follow an unknown history. It exceeds that of
+// highestNumber, which is the highest of the state and of all positions, and every one that was reserved before now.
+func (a Anchor) ComputeGenerationAfterLoss(highestNumber uint64, now time.Time) (uint64, error) {
+	bound := a.Generation + uint64(max(now.Add(maxClockDifference).Sub(a.Time), 0)/Interval)
+	next := max(bound, GetGeneration(highestNumber)) + 1
+	if next > MaxGeneration {
+		return 0, fmt.Errorf("generation %d at %s: %w", next, now.UTC().Format(time.RFC3339), ErrExhausted)
+	}
+	return next, nil
+}
