@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"strings"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +15,7 @@ import (
 
 // Stubs replace the build and the scenarios, so only the script's verdict is tested.
 func TestOpenLoopScriptPassesNoViolatedSpeedRule(t *testing.T) {
-	const violation = `case "$*" in *OpenLoop/overload*) echo "speed rule: 1 violations";; esac`
+	const violation = `case "$*" in *OpenLoop/overload*) echo "speed rule: 1 violations of goodput";; esac`
 	for name, test := range map[string]struct {
 		scenario       string
 		expectedStatus int
@@ -31,5 +32,9 @@ func TestOpenLoopScriptPassesNoViolatedSpeedRule(t *testing.T) {
 		command.Env = append(os.Environ(), "PATH="+directory+":"+os.Getenv("PATH"))
 		output, _ := command.CombinedOutput()
 		assert.Equal(t, test.expectedStatus, command.ProcessState.ExitCode(), "%s: %s", name, output)
+		_, verdict, isInconclusive := strings.Cut(string(output), "\nopen-loop: INCONCLUSIVE")
+		if assert.Equal(t, test.expectedStatus == 77, isInconclusive, name) && isInconclusive {
+			assert.Regexp(t, "saturated:\n  open-loop: overload .*: 1 violations of goodput\n$", verdict)
+		}
 	}
 }
