@@ -29,7 +29,7 @@ func newBenchCommand() *cobra.Command {
 		Long: `Starts a local cluster, loads generated data, and then sends the scenario's
 queries, changes and faults while it verifies every answer. It removes the
 cluster afterwards, except that SIGKILL leaves the directory chunksched-bench-*.
-The exit status is not zero if a promise was violated or an answer was wrong.
+The exit status is not zero after a violated promise, a wrong answer or an unsent query.
 
 With --origin-listen it uses the running cluster of --config instead, and injects
 no faults. That cluster's origin must be the one that bench serves. --config must be
@@ -72,7 +72,7 @@ disk_loss or clock_step), and Unix seconds, of which "to" is optional:
 		if err = errors.Join(err, closeHistory()); err != nil {
 			return err
 		}
-		return errors.Join(scenarioFlags.writeReport(result.Report), writeBreakdown(*breakdownPath, result))
+		return errors.Join(scenarioFlags.writeReport(result.Report), result.Verdict.Queries.CheckSent(), writeBreakdown(*breakdownPath, result))
 	}
 	return command
 }
@@ -94,7 +94,7 @@ func addExternalFlags(command *cobra.Command) func() (*bench.External, error) {
 	flags := command.Flags()
 	configPath := flags.String(configFlag, "", "running cluster: the administrator's client `FILE`, with gateway URLs")
 	flags.StringVar(&external.OriginListen, "origin-listen", "", "running cluster: serve the generated data on `HOST:PORT`")
-	flags.StringVar(&external.OriginURL, "origin-url", "", "running cluster: the `URL` at which workers reach --origin-listen")
+	flags.StringVar(&external.OriginURL, "origin-url", "", "running cluster: its origin's `URL`: s3://objects if --origin-listen is its S3 endpoint (default: plain HTTP)")
 	flags.StringArrayVar(&external.ObserverTokens, "observer-token", nil, "running cluster: a join `TOKEN` of the gateway role; repeatable")
 	flags.StringArrayVar(&external.SchedulerMetricsURLs, "scheduler-metrics", nil, "running cluster: a scheduler's metrics `URL`, for the cycle time; repeatable")
 	flags.StringArrayVar(&external.GatewaySites, "gateway-site", nil, "running cluster: the `SITE` of each gateway of --config, in order; repeatable")

@@ -53,9 +53,9 @@ type Result struct {
 }
 
 // CheckFlawless returns an error unless the run had no violation, no wrong
-// answer, no avoidable failure and nothing unfinished.
+// answer, no avoidable failure, no unsent query and nothing unfinished.
 func (r *Result) CheckFlawless() error {
-	err := r.Verdict.Err()
+	err := errors.Join(r.Verdict.Err(), r.Verdict.Queries.CheckSent())
 	figures := r.Report
 	if figures.Queries.FailedAvoidable > 0 || figures.UnfinishedChanges > 0 || figures.ChunksBelowFloor > 0 {
 		err = errors.Join(err, fmt.Errorf("%d avoidable query failures, %d unfinished changes, %d chunks below their floor",
@@ -139,11 +139,7 @@ func addVerdict(figures *report.Report, verdict *checker.Result) *report.Report 
 	for _, example := range verdict.Examples {
 		figures.ViolationExamples = append(figures.ViolationExamples, example.String())
 	}
-	counts := verdict.Queries
-	figures.Queries = report.Queries{
-		Total: counts.Total, Wrong: counts.Wrong, Failed: counts.Failed,
-		FailedAvoidable: counts.FailedAvoidable, FailedOverload: counts.FailedOverload, LatencySeconds: figures.Queries.LatencySeconds,
-	}
+	figures.Queries.QueryCounts = verdict.Queries
 	figures.MaxBudgetUse, figures.MaxDiskUse = verdict.MaxBudgetUse, verdict.MaxDiskUse
 	return figures
 }

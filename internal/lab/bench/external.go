@@ -10,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/faults"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/httporigin"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/load"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/observer"
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
@@ -30,7 +31,8 @@ type External struct {
 	ObserverTokens []string
 	// OriginListen is the host:port of the benchmark's origin.
 	OriginListen string
-	// OriginURL is that origin as the cluster knows it. It defaults to http://OriginListen.
+	// OriginURL is that origin as the cluster knows it. It defaults to http://OriginListen,
+	// which attests nothing and takes no uploads, unlike httporigin.BucketURL.
 	OriginURL string
 	// FaultsPath names the file of the faults that others inject. It is read at the end.
 	FaultsPath string
@@ -87,6 +89,12 @@ func (d *externalDeployment) open(ctx context.Context) (result endpoints, err er
 	result = endpoints{
 		client: d.Client, clientConfigPath: d.ClientConfigPath, observerTokens: d.ObserverTokens, schedulerMetricsURLs: d.SchedulerMetricsURLs,
 		originURL: cmp.Or(d.OriginURL, "http://"+d.OriginListen), maxConnections: load.RemoteMaxConnections,
+	}
+	if d.OriginURL != httporigin.BucketURL {
+		if d.run.options.UsesPutCommand {
+			return result, fmt.Errorf("chunk put needs the origin URL %s, with the schedulers' S3 endpoint at %s", httporigin.BucketURL, d.OriginListen)
+		}
+		d.run.printProgress("the origin %s attests no checksum, unlike %s", result.originURL, httporigin.BucketURL)
 	}
 	for _, url := range d.Client.Gateways {
 		result.gateways = append(result.gateways, load.Gateway{Name: url, URL: url})

@@ -125,3 +125,19 @@ events:
 	assert.Positive(t, result.Report.Parts.WholeCopySeconds.Count)
 	assert.Positive(t, result.Report.Parts.BytesPeak)
 }
+
+func TestSchedulersReadAnEditOnlyIfTheOriginAttestsNothing(t *testing.T) {
+	for checksums, isRead := range map[string]bool{"": false, "origin_checksums: none": true} {
+		t.Run(checksums, func(t *testing.T) {
+			t.Parallel()
+			result := runFlawlessly(t, newOptions(t), "\n"+checksums+`
+allow_shrink: true
+duration: 1s
+settle: 4s
+workers: [{count: 3, capacity: 100MB, download_budget: 10MB/s}]
+datasets: [{name: d, chunks: 1, chunk_size: 1MB}]
+events: [{at: 0s, action: correct_chunks, count: 1, changed_fraction: 0.01}]`)
+			assert.Equal(t, isRead, result.Report.OriginCheckBytes >= 1e6, "%d bytes", result.Report.OriginCheckBytes)
+		})
+	}
+}

@@ -14,9 +14,11 @@ import (
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/faults"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/httporigin"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/intercept"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/load"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/observer"
+	"github.com/fathom-archive/chunksched/internal/lab/s3mock"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
@@ -126,7 +128,7 @@ func (d *localDeployment) startCluster() (err error) {
 		partition = partitionCores(listCores(), workerCount)
 	}
 	d.cluster, err = localcluster.Open(localcluster.Config{
-		Directory: r.directory, Binary: r.options.Binary, Settings: r.scenario.Config, OriginURL: r.origin.URL(),
+		Directory: r.directory, Binary: r.options.Binary, Settings: r.scenario.Config, OriginURL: httporigin.BucketURL,
 		RouteToScheduler: d.network.RouteToScheduler, AdvertiseWorker: d.network.AdvertiseWorker,
 		Niceness: niceness, GetCommandPrefix: partition.buildCommandPrefix,
 		// Each process gets a share of the machine, as it would have a machine of its own size.
@@ -135,7 +137,7 @@ func (d *localDeployment) startCluster() (err error) {
 				return []string{"GOMAXPROCS=1"}
 			}
 			peerCount := map[localcluster.Role]int{localcluster.RoleWorker: workerCount, localcluster.RoleGateway: r.scenario.Gateways}[node.Role]
-			return []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, d.processorCount/max(1, peerCount)))}
+			return append(s3mock.ListClientVariables(r.origin.URL()), fmt.Sprintf("GOMAXPROCS=%d", max(2, d.processorCount/max(1, peerCount))))
 		},
 	})
 	return err
@@ -145,7 +147,7 @@ func (d *localDeployment) describeEndpoints() (result endpoints, err error) {
 	if result.client, err = d.cluster.GetClientConfig(); err != nil {
 		return result, err
 	}
-	result.originURL, result.clientConfigPath = d.run.origin.URL(), filepath.Join(d.run.directory, localcluster.ClientConfigFile)
+	result.originURL, result.clientConfigPath = httporigin.BucketURL, filepath.Join(d.run.directory, localcluster.ClientConfigFile)
 	for _, node := range d.cluster.ListNodes(localcluster.RoleGateway) {
 		result.gateways = append(result.gateways, load.Gateway{Name: node.Name, URL: node.URL(), Site: node.Site})
 	}

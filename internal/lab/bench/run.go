@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ type endpoints struct {
 	// observerTokens are join tokens of the gateway role.
 	observerTokens       []string
 	schedulerMetricsURLs []string
-	// originURL is the base URL at which the workers reach the origin.
+	// originURL is the origin as the cluster knows it.
 	originURL string
 }
 
@@ -151,8 +152,22 @@ func (r *run) printProgress(format string, arguments ...any) {
 }
 
 func (r *run) startOrigin(address string) (err error) {
-	r.origin, err = httporigin.Start(address, r.store, r.scenario.OriginFirstByte, r.observeDownload)
+	r.origin, err = httporigin.Start(address, httporigin.Config{
+		Store: r.store, FirstByteDelay: r.scenario.OriginFirstByte, Directory: r.directory, Checksums: r.scenario.OriginChecksums,
+		OnDownload: r.observeDownload, OnCheck: r.recorder.AddOriginCheckBytes,
+	})
 	return err
+}
+
+// preparePutCommand returns nil unless Options.UsesPutCommand is set.
+func (r *run) preparePutCommand(clientConfigPath string) (*publisher.PutCommand, error) {
+	if !r.options.UsesPutCommand {
+		return nil, nil
+	}
+	executable, err := os.Executable()
+	return &publisher.PutCommand{
+		Binary: cmp.Or(r.options.Binary, executable), ClientConfigPath: clientConfigPath, Directory: r.directory, Uploads: &r.origin.Uploads,
+	}, err
 }
 
 // connect creates the outside parties and starts the observers.

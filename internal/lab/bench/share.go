@@ -89,6 +89,7 @@ func RunShare(ctx context.Context, s *scenario.Scenario, share Share) (_ *loadre
 		return nil, err
 	}
 	r.report.CheckedCount, r.report.WrongCount, r.report.FailedCount = verdict.Queries.Total, verdict.Queries.Wrong, verdict.Queries.Failed
+	r.report.UnsentCount = verdict.Queries.Unsent
 	for promise, count := range verdict.Violations {
 		if count != nil {
 			r.report.Violations[promise] = *count

@@ -137,7 +137,9 @@ func TestViolatingHistoriesAreReported(t *testing.T) {
 				rules = append(rules, example.Rule)
 			}
 			require.Contains(t, rules, testCase.expected)
-			if promise := testCase.expected.Promise; promise == "" {
+			if promise := testCase.expected.Promise; testCase.expected == ruleUnsentQueries {
+				assert.Equal(t, int64(1), result.Queries.Unsent)
+			} else if promise == "" {
 				assert.Equal(t, int64(1), result.Queries.FailedAvoidable)
 			} else {
 				assert.ErrorContains(t, result.Err(), promise)
@@ -293,4 +295,15 @@ func TestCheckerImportsNoCheckedCode(t *testing.T) {
 	for _, path := range directory.Imports {
 		assert.NotContains(t, path, "fathom-archive/chunksched", "a bug in an imported package could hide itself")
 	}
+}
+
+func TestUnsentQueriesAreCountedApartAndFailTheRun(t *testing.T) {
+	history := newValidHistory()
+	before := history.check(t).Queries
+	require.NoError(t, before.CheckSent())
+	history["unsent"] = &Event{Time: 9 * second, Unsent: &Unsent{"g", 8 * second, 7}}
+	after := history.check(t).Queries
+	before.Total, before.Unsent = before.Total+7, 7
+	assert.Equal(t, before, after)
+	assert.ErrorContains(t, after.CheckSent(), "7 queries were not sent")
 }

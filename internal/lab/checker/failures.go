@@ -96,9 +96,10 @@ func (c *Checker) classifyUnsent() {
 			continue
 		}
 		counts.Total += unsent.Count
-		counts.Failed += unsent.Count
-		if !c.hasFault(unsent.Gateway, EffectDown, unsent.Since, event.Time) {
-			counts.FailedAvoidable += unsent.Count
+		if c.hasFault(unsent.Gateway, EffectDown, unsent.Since, event.Time) {
+			counts.Failed += unsent.Count
+		} else {
+			counts.Unsent += unsent.Count
 			c.report(ruleUnsentQueries, event.Time, "%d queries waited too long for a connection to %s: it or the machine is overloaded", unsent.Count, unsent.Gateway)
 		}
 	}

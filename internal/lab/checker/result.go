@@ -76,6 +76,21 @@ type QueryCounts struct {
 	Failed          int64 `json:"failed"`
 	FailedAvoidable int64 `json:"failed_avoidable"`
 	FailedOverload  int64 `json:"failed_overload"`
+	// Unsent queries expired in the client's queue for a gateway that was up. They are not among the failed ones.
+	Unsent int64 `json:"unsent"`
+}
+
+func (q QueryCounts) String() string {
+	return fmt.Sprintf("%d total, %d wrong, %d failed (%d avoidable, %d overload), %d unsent",
+		q.Total, q.Wrong, q.Failed, q.FailedAvoidable, q.FailedOverload, q.Unsent)
+}
+
+// CheckSent returns an error if the load was not the scenario's, so that its latencies mean nothing.
+func (q QueryCounts) CheckSent() error {
+	if q.Unsent > 0 {
+		return fmt.Errorf("%d queries were not sent: a gateway or the machine is too slow for the rate", q.Unsent)
+	}
+	return nil
 }
 
 // Result is the verdict on a history.
@@ -120,8 +135,7 @@ func (r *Result) WriteText(output io.Writer) {
 			fmt.Fprintf(output, "%s: not checked, no relevant observation\n", promise)
 		}
 	}
-	fmt.Fprintf(output, "queries: %d total, %d wrong, %d failed (%d avoidable, %d overload)\n",
-		r.Queries.Total, r.Queries.Wrong, r.Queries.Failed, r.Queries.FailedAvoidable, r.Queries.FailedOverload)
+	fmt.Fprintf(output, "queries: %s\n", r.Queries)
 	fmt.Fprintf(output, "max budget use: %.3f, max disk use: %.3f\n", r.MaxBudgetUse, r.MaxDiskUse)
 	for _, example := range r.Examples {
 		fmt.Fprintln(output, example)

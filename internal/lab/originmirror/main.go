@@ -27,9 +27,10 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	server := http.Server{
-		Addr: os.Args[2], ReadHeaderTimeout: time.Minute,
-		Handler: httporigin.NewMirror(primaryURL, spec.OriginFirstByte, func(err error) { log.Print(err) }),
+	handler, err := httporigin.NewMirror(primaryURL, spec.OriginFirstByte, func(err error) { log.Print(err) })
+	if err != nil {
+		log.Fatal(err)
 	}
+	server := http.Server{Addr: os.Args[2], ReadHeaderTimeout: time.Minute, Handler: handler}
 	log.Fatal(server.ListenAndServe())
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/lab/checker"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
@@ -53,7 +54,7 @@ type Report struct {
 	MoveAmplification *float64 `json:"move_amplification"`
 	// bench infers BytesMovedByReason from the snapshot and the faults.
 	BytesMovedByReason map[string]int64 `json:"bytes_moved_by_reason"`
-	// OriginBytes is the origin's part of BytesMoved. OriginCheckBytes, only in sim, is what schedulers read besides.
+	// OriginBytes is the origin's part of BytesMoved. OriginCheckBytes is what schedulers read besides.
 	OriginBytes      int64 `json:"origin_bytes"`
 	OriginCheckBytes int64 `json:"origin_check_bytes"`
 	// RemoteReadFraction is the share of short queries that were answered outside the gateway's site.
@@ -82,14 +83,13 @@ type Report struct {
 	duration time.Duration
 }
 
+// QueryCounts are the same for both drivers.
+type QueryCounts = checker.QueryCounts
+
 // Queries counts query outcomes. Failed includes FailedAvoidable and FailedOverload.
 type Queries struct {
-	Total           int64        `json:"total"`
-	Wrong           int64        `json:"wrong"`
-	Failed          int64        `json:"failed"`
-	FailedAvoidable int64        `json:"failed_avoidable"`
-	FailedOverload  int64        `json:"failed_overload"`
-	LatencySeconds  Distribution `json:"latency_seconds"`
+	QueryCounts
+	LatencySeconds Distribution `json:"latency_seconds"`
 }
 
 // Distribution summarizes samples by nearest-rank percentiles.
@@ -196,8 +196,7 @@ func (r *Report) formatRows() []row {
 		{"  until whole copies", r.Parts.WholeCopySeconds.String()},
 		{"fill max/mean", fmt.Sprintf("%.3f", r.FillMaxOverMean)},
 		{"joiner fill time", fmt.Sprintf("%s, %d unfilled", r.JoinerFillSeconds, r.JoinersUnfilled)},
-		{"queries", fmt.Sprintf("%d total, %d wrong, %d failed (%d avoidable, %d overload)",
-			queries.Total, queries.Wrong, queries.Failed, queries.FailedAvoidable, queries.FailedOverload)},
+		{"queries", queries.QueryCounts.String()},
 		{"query latency", queries.LatencySeconds.String()},
 		{"remote reads", fmt.Sprintf("%.3g%%", 100*r.RemoteReadFraction)},
 		{"cycle time", r.CycleSeconds.String()},

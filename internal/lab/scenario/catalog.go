@@ -12,6 +12,9 @@ import (
 // a key for every row of a large chunk, and keeps all keys below 2^53.
 const KeysPerChunk = 1 << 26
 
+// RowSize is the size of every row of a chunk but the last, which also takes the remainder.
+const RowSize = 128
+
 // Chunk is one version of a chunk as its publisher knows it.
 type Chunk struct {
 	// Object identifies the version. It counts from 1 in the order of
@@ -26,6 +29,9 @@ type Chunk struct {
 	Start, End int64
 	Size       int64
 }
+
+// CountRows returns the number of rows.
+func (c Chunk) CountRows() int64 { return c.Size / RowSize }
 
 // Catalog is the publisher's view of the datasets, with every submitted change
 // applied, and the popularity of their chunks. It is safe for concurrent use.

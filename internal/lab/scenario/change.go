@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -22,6 +23,8 @@ type Change struct {
 	Add, Remove []Chunk
 	// ChangedFraction is the share of the bytes of each corrected chunk that differ.
 	ChangedFraction float64
+	// allowsShrink is Scenario.AllowShrink.
+	allowsShrink bool
 	// Reverted is the correction that a revert undoes, or nil.
 	Reverted *Change
 }
@@ -38,8 +41,7 @@ func (c *Change) BuildRevertRequest(revertedID uint64) *pb.ChangeRequest {
 // BuildRequest returns a change other than a revert as an API request. describe
 // sets the URL, the SHA-256 and the format of each added chunk.
 func (c *Change) BuildRequest(describe func(chunk Chunk, spec *pb.ChunkSpec)) *pb.ChangeRequest {
-	// Generated sizes are random, and never truncated.
-	request := &pb.ChangeRequest{Dataset: c.Dataset, IdempotencyKey: c.IdempotencyKey, AllowShrink: true}
+	request := &pb.ChangeRequest{Dataset: c.Dataset, IdempotencyKey: c.IdempotencyKey, AllowShrink: c.allowsShrink}
 	for _, chunk := range c.Add {
 		spec := &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: chunk.Size}
 		describe(chunk, spec)
@@ -47,8 +49,22 @@ func (c *Change) BuildRequest(describe func(chunk Chunk, spec *pb.ChunkSpec)) *p
 	}
 	if c.Action == RepartitionChunks {
 		request.Replace = []*pb.KeyRange{{Start: c.Add[0].Start, End: c.Add[len(c.Add)-1].End}}
+		request.AllowShrink = c.allowsShrink || c.shrinksKeyRange()
 	}
 	return request
+}
+
+// shrinksKeyRange reports whether the guard against incomplete input would refuse the bytes or the
+// rows of the change. A repartition of chunks with unequal sizes can do that.
+func (c *Change) shrinksKeyRange() bool {
+	var added, removed []*pb.ChunkSpec
+	for _, chunk := range c.Add {
+		added = append(added, &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: chunk.CountRows() * RowSize})
+	}
+	for _, chunk := range c.Remove {
+		removed = append(removed, &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: chunk.Size})
+	}
+	return len(replacement.New(added, nil).CompareWith(removed)) > 0
 }
 
 // ApplyEvent applies a correct_chunks, revert_change, repartition_chunks or
@@ -95,6 +111,7 @@ func (c *Catalog) newChange(event Event, add, remove []Chunk) *Change {
 		IdempotencyKey: fmt.Sprintf("scenario-%d-%d", c.scenario.Seed, c.changeCount),
 		Dataset:        c.scenario.Datasets[add[0].Dataset].Name,
 		Action:         event.Action, Background: event.Background, Add: add, Remove: remove, ChangedFraction: event.ChangedFraction,
+		allowsShrink: c.scenario.AllowShrink,
 	}
 }
 

@@ -61,7 +61,8 @@ func Parse(text []byte) (*Scenario, error) {
 		return nil, err
 	}
 	s := &Scenario{
-		Name: "unnamed", Seed: 1, Settle: -1, Gateways: 1, Parts: true, OriginChecksums: true, ArchiveWriteTime: DefaultArchiveWriteTime,
+		Name: "unnamed", Seed: 1, Settle: -1, Gateways: 1, Parts: true,
+		OriginChecksums: ChecksumsCRC, ArchiveWriteTime: DefaultArchiveWriteTime,
 		Config: map[string]string{}, Settings: settings.Default(),
 		Queries: Queries{ResponseSize: 4 << 10, Timeout: 10 * time.Second, LongChunks: 50},
 		Churn:   Churn{RestartDowntime: time.Minute}, Corrections: Corrections{ChangedFraction: 1},
@@ -114,9 +115,10 @@ func (s *Scenario) bindKeys() map[string]decoder {
 		"config":             s.decodeConfig,
 		"network_latency":    bindDuration(&s.NetworkLatency, 0),
 		"origin_first_byte":  bindDuration(&s.OriginFirstByte, 0),
-		"origin_checksums":   bindBool(&s.OriginChecksums),
+		"origin_checksums":   s.decodeOriginChecksums,
 		"archive_write_time": bindDuration(&s.ArchiveWriteTime, 0),
 		"parts":              bindBool(&s.Parts),
+		"allow_shrink":       bindBool(&s.AllowShrink),
 		"sites":              s.decodeSites,
 		"schedulers":         bindChoice(new(string), strconv.Itoa(SchedulerCount)),
 		"gateways":           bindInt(&s.Gateways, 1, maxGateways),
@@ -147,6 +149,15 @@ func (s *Scenario) bindKeys() map[string]decoder {
 		"appends": bindMapping("appends", map[string]decoder{"rate": bindRate(&s.AppendRate)}),
 		"events":  bindList(s.decodeEvent),
 	}
+}
+
+// decodeOriginChecksums also takes a Boolean, which says whether the origin attests the SHA-256 or nothing.
+func (s *Scenario) decodeOriginChecksums(node *yaml.Node) error {
+	if attests, err := strconv.ParseBool(node.Value); err == nil {
+		s.OriginChecksums = map[bool]string{true: ChecksumsSHA256, false: ChecksumsNone}[attests]
+		return nil
+	}
+	return bindChoice(&s.OriginChecksums, ChecksumsCRC, ChecksumsSHA256, ChecksumsNone)(node)
 }
 
 func bindExponent(target *float64) decoder { return bindFloat(target, 0, 10) }

@@ -31,12 +31,14 @@ type Scenario struct {
 	NetworkLatency time.Duration
 	// OriginFirstByte is added to each of the origin's answers.
 	OriginFirstByte time.Duration
-	// OriginChecksums means that the origin attests the checksum of an upload, which spares schedulers its hashing.
-	OriginChecksums bool
+	// OriginChecksums is what the origin attests of each upload: ChecksumsNone, ChecksumsCRC or ChecksumsSHA256.
+	OriginChecksums string
 	// ArchiveWriteTime is the duration of a write to the archive, besides the round trips to the origin's site.
 	ArchiveWriteTime time.Duration
 	// Parts means that the publisher describes the parts of its chunks.
 	Parts bool
+	// AllowShrink is the publisher's --allow-shrink, which skips the guard against incomplete input.
+	AllowShrink bool
 	// Sites has at least one element.
 	Sites       []Site
 	Gateways    int
@@ -49,6 +51,14 @@ type Scenario struct {
 	// Events are as written in the file. BuildTimeline expands them.
 	Events []Event
 }
+
+// Values of Scenario.OriginChecksums.
+const (
+	ChecksumsNone = "none"
+	// ChecksumsCRC is what Amazon S3 attests of a multipart upload.
+	ChecksumsCRC    = "crc"
+	ChecksumsSHA256 = "sha256"
+)
 
 // WorkerClass describes identical workers.
 type WorkerClass struct {

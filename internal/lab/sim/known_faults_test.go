@@ -213,7 +213,7 @@ events:
 			}
 			require.NoError(t, c.finish())
 			queries := c.getReport().Queries
-			assert.Equal(t, report.Queries{Total: 30, Failed: expectedFailures}, queries)
+			assert.Equal(t, report.Queries{QueryCounts: report.QueryCounts{Total: 30, Failed: expectedFailures}}, queries)
 		})
 	}
 }

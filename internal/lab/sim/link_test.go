@@ -74,13 +74,14 @@ func TestSchedulersHashThroughTheirLinksUnlessTheOriginAttests(t *testing.T) {
 	spec := parseText(t, `
 duration: 1s
 settle: 1m
+allow_shrink: true
 workers: [{count: 60, capacity: 10GB, download_budget: 5GB/h}]
 datasets: [{name: history, chunks: 4, chunk_size: 500MB}]
 events: [{at: 0s, action: correct_chunks, count: 4, atomic: true, changed_fraction: 0.001}]`)
 	attested := runScenario(t, spec, Options{Scale: ScaleLarge})
 	assert.Zero(t, attested.OriginCheckBytes)
 	assert.Less(t, attested.BurstSeconds.Max, 5.0)
-	spec.OriginChecksums = false
+	spec.OriginChecksums = scenario.ChecksumsNone
 	hashed := runScenario(t, spec, Options{Scale: ScaleLarge})
 	assert.EqualValues(t, 2e9, hashed.OriginCheckBytes)
 	assert.InDelta(t, 2e9/(scenario.SchedulerCount*schedulerLinkRate), hashed.BurstSeconds.Max, 1)
@@ -108,7 +109,8 @@ events: [{at: 0s, action: crash_gateways, count: 300, duration: 1ms}]`)
 // measureChanges returns the seconds from each change's first attempt until every gateway serves it, in
 // ascending order. It uses the first seed that elects a leader at the origin's site.
 func measureChanges(t *testing.T, spec *scenario.Scenario, commandVersion uint32) map[scenario.Action][]float64 {
-	spec.Parts = false
+	// The measured release had no parts and counted no rows, and its file origin attested each SHA-256.
+	spec.Parts, spec.AllowShrink, spec.OriginChecksums = false, true, scenario.ChecksumsSHA256
 	getCommandVersion := func() uint32 { return commandVersion }
 	errOtherLeader := errors.New("the leader is not at the origin's site")
 	for ; ; spec.Seed++ {

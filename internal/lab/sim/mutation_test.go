@@ -318,6 +318,8 @@ func TestFalseRootViolatesP10(t *testing.T) {
 	spec := buildScenario(t, "correct_chunks, count: 48")
 	spec.Events = append(spec.Events, buildScenario(t, "forge_answers, count: 2, select: hottest, duration: 10s").Events...)
 	spec.Events[1].At = 25 * time.Second
+	// The leader would start no count of rows while it tries to correct the root.
+	spec.AllowShrink = true
 	_, mutated := runMutation(t, spec, forgeRoots)
 	assert.Positive(t, *mutated.Violations["P10"])
 	assert.Positive(t, mutated.Queries.Wrong)

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -50,9 +51,10 @@ func hasRoot(object uint32, root string) bool {
 	return string(digits[:]) == root
 }
 
-// describeObject describes a chunk as `chunk put` does.
+// describeObject describes a chunk of JSON Lines as `chunk put` does.
 func describeObject(chunk scenario.Chunk, spec *pb.ChunkSpec) {
-	spec.Url, spec.Format = objectURLPrefix+strconv.FormatUint(chunk.Content, 10), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
+	spec.Url, spec.Format = objectURLPrefix+strconv.FormatUint(chunk.Content, 10), format.JSONLines
+	spec.ValidatedKeys = format.DescribeKeys(spec, "")
 	spec.Sha256, spec.Root = formatDigest(uint32(chunk.Content)), formatRoot(uint32(chunk.Content))
 }
 

@@ -49,7 +49,9 @@ func (t *partTable) describeParts(chunk scenario.Chunk, spec *pb.ChunkSpec, part
 		if t.numbers[part] == 0 {
 			t.numbers[part], t.ranges = firstPartObject+uint32(len(t.ranges)), append(t.ranges, part)
 		}
-		spec.Parts = append(spec.Parts, &pb.ChunkPart{Size: part.size, Sha256: formatDigest(t.numbers[part]), Root: formatRoot(t.numbers[part])})
+		keyCount := chunk.End - chunk.Start
+		keys := &pb.KeyRange{Start: chunk.Start + parts.GetBoundary(keyCount, count, index), End: chunk.Start + parts.GetBoundary(keyCount, count, index+1)}
+		spec.Parts = append(spec.Parts, &pb.ChunkPart{Size: part.size, Sha256: formatDigest(t.numbers[part]), Root: formatRoot(t.numbers[part]), Keys: keys})
 	}
 	if count > 0 {
 		spec.PartsDigest = parts.ComputeDigest(spec)

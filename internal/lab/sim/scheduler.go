@@ -44,6 +44,8 @@ type schedulerProcess struct {
 	proposedCycle    *logEntry
 	archiveWaiters   []archiveWaiter
 	downlink, uplink schedulerLink
+	// countedObjects holds the URLs of the objects whose rows the process has counted.
+	countedObjects map[string]bool
 }
 
 func (p *schedulerProcess) NextDeadline() time.Duration { return p.scheduler.NextDeadline() }

@@ -17,7 +17,7 @@ import (
 )
 
 // RowSize is the size of every row but the last, which also takes the remainder.
-const RowSize = 128
+const RowSize = scenario.RowSize
 
 const objectField = `,"object":`
 
@@ -44,9 +44,6 @@ func (o Object) Validate() error {
 	}
 	return nil
 }
-
-// CountRows returns the number of rows.
-func (o Object) CountRows() int64 { return o.Size / RowSize }
 
 // GetKey returns the key of a row, or End for the index after the last row.
 func (o Object) GetKey(row int64) int64 {

@@ -17,13 +17,15 @@ const (
 	descriptionsPath = "/mirrors/descriptions/"
 	downloadsPath    = "/mirrors/downloads"
 	mirrorTimeout    = 10 * time.Second
+	// maxMirrorConnections keeps an initial load from using up the ports of a mirror.
+	maxMirrorConnections = 256
 )
 
 // acceptMirrors adds the routes that mirrors call.
 func (o *Origin) acceptMirrors() {
 	o.routes.HandleFunc("GET "+descriptionsPath+"{id}", func(response http.ResponseWriter, request *http.Request) {
 		id, _ := strconv.ParseUint(request.PathValue("id"), 10, 64)
-		object := o.store.Get(id)
+		object := o.config.Store.Get(id)
 		// The bytes of an edit depend on its bases, so a mirror forwards those requests.
 		if object == nil || object.Base != nil {
 			http.NotFound(response, request)
@@ -33,11 +35,11 @@ func (o *Origin) acceptMirrors() {
 	})
 	o.routes.HandleFunc("POST "+downloadsPath, func(response http.ResponseWriter, request *http.Request) {
 		var download Download
-		if err := json.NewDecoder(request.Body).Decode(&download); err != nil || o.store.Get(download.Object) == nil {
+		if err := json.NewDecoder(request.Body).Decode(&download); err != nil || o.config.Store.Get(download.Object) == nil {
 			http.Error(response, "expected the download of a published object", http.StatusBadRequest)
 			return
 		}
-		o.onDownload(download)
+		o.config.OnDownload(download)
 	})
 }
 
@@ -50,31 +52,36 @@ type mirror struct {
 	onError    func(error)
 }
 
-// NewMirror returns a handler that answers like the origin at primaryURL, without injected faults.
-// Several mirrors behind one host name have the bandwidth of an object store.
+// NewMirror returns a handler that answers like the origin at primaryURL, without injected faults, for the
+// workers of one run. Several mirrors behind one host name have the bandwidth of an object store.
 // onError receives each failed call to the primary, whose record of downloads may then be incomplete.
-func NewMirror(primaryURL *url.URL, firstByteDelay time.Duration, onError func(error)) http.Handler {
+func NewMirror(primaryURL *url.URL, firstByteDelay time.Duration, onError func(error)) (_ http.Handler, err error) {
+	transport := &http.Transport{MaxIdleConnsPerHost: maxMirrorConnections, MaxConnsPerHost: maxMirrorConnections}
 	m := &mirror{
-		primaryURL: primaryURL.String(), client: http.Client{Timeout: mirrorTimeout},
+		primaryURL: primaryURL.String(), client: http.Client{Timeout: mirrorTimeout, Transport: transport},
 		proxy: httputil.NewSingleHostReverseProxy(primaryURL), onError: onError,
 	}
-	m.origin = &Origin{store: new(chunkdata.Store), firstByteDelay: firstByteDelay, onDownload: m.reportDownload}
-	routes := http.NewServeMux()
-	routes.Handle("/", m.proxy)
-	routes.HandleFunc(objectPattern, m.serveObject)
-	return routes
+	m.origin, err = newOrigin(Config{Store: new(chunkdata.Store), FirstByteDelay: firstByteDelay, OnDownload: m.reportDownload})
+	return m, err
 }
 
-func (m *mirror) serveObject(response http.ResponseWriter, request *http.Request) {
-	id, _ := strconv.ParseUint(request.PathValue("id"), 10, 64)
-	// An ID names another object in the next run, so each request asks for the description.
-	object := m.fetchDescription(id)
-	if object == nil {
+func (m *mirror) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if parsed := parsePath(request.URL.Path); request.Method == http.MethodGet && !parsed.isPatch && m.loadObject(parsed.id) {
+		m.origin.serveBucket(response, request)
+	} else {
 		m.proxy.ServeHTTP(response, request)
-		return
 	}
-	m.origin.store.Add(*object)
-	m.origin.serveObject(response, request)
+}
+
+// loadObject reports whether the mirror can generate the object.
+func (m *mirror) loadObject(id uint64) bool {
+	store := m.origin.config.Store
+	if id != 0 && store.Get(id) == nil {
+		if object := m.fetchDescription(id); object != nil {
+			store.Add(*object)
+		}
+	}
+	return store.Get(id) != nil
 }
 
 // fetchDescription returns nil unless the mirror can generate the object.

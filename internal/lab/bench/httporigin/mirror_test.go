@@ -23,16 +23,20 @@ func TestMirrorServesThePrimarysBytesAndReportsEachDownloadOnce(t *testing.T) {
 	store.Add(rewrite)
 	store.Add(edit)
 	downloads := make(chan httporigin.Download, 10)
-	primary, err := httporigin.Start("127.0.0.1:0", &store, 0, func(download httporigin.Download) { downloads <- download })
+	primary, err := httporigin.Start("127.0.0.1:0", httporigin.Config{
+		Store: &store, OnDownload: func(download httporigin.Download) { downloads <- download },
+	})
 	require.NoError(t, err)
 	defer primary.Close()
 	primaryURL, err := url.Parse(primary.URL())
 	require.NoError(t, err)
-	mirror := httptest.NewServer(httporigin.NewMirror(primaryURL, 0, func(err error) { assert.NoError(t, err) }))
+	handler, err := httporigin.NewMirror(primaryURL, 0, func(err error) { assert.NoError(t, err) })
+	require.NoError(t, err)
+	mirror := httptest.NewServer(handler)
 	defer mirror.Close()
 
 	checkRange := func(object chunkdata.Object) {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, mirror.URL+httporigin.GetObjectPath(object), nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, httporigin.GetObjectURL(mirror.URL, object), nil)
 		require.NoError(t, err)
 		request.Header = http.Header{"User-Agent": {"chunksched-worker/w1"}, "Range": {"bytes=100-50099"}}
 		response, err := http.DefaultClient.Do(request)

@@ -1,12 +1,13 @@
-// Package httporigin is the benchmark's origin: it serves generated objects and
-// their patches, reports what each worker downloads, and injects download faults.
-// It is also the workers' download proxy.
+// Package httporigin is the benchmark's origin: an S3 mock that also serves generated objects
+// and their patches, reports what each worker downloads, and injects download faults. A cluster can
+// use it as BucketURL, or as a plain HTTP origin, which attests nothing. It is also the workers' download proxy.
 package httporigin
 
 import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -21,11 +22,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/lab/bench/chunkdata"
+	"github.com/fathom-archive/chunksched/internal/lab/s3mock"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 )
 
+// BucketURL is the origin's name for a scheduler that has s3mock.ListClientVariables.
+const BucketURL = "s3:/" + bucketPath
+
 const (
+	bucketPath      = "/objects"
 	userAgentPrefix = "chunksched-worker/"
-	objectPattern   = "GET /objects/{seed}/{id}"
 	patchSuffix     = "/patch"
 	// Above maxKeptConnections, each response closes its connection. The idle ones of a
 	// large fleet would otherwise use up the process's file descriptors.
@@ -64,16 +70,28 @@ type link struct {
 	limiter *rate.Limiter
 }
 
+// Config describes an origin. Store and OnDownload are required.
+type Config struct {
+	Store *chunkdata.Store
+	// FirstByteDelay precedes each answer.
+	FirstByteDelay time.Duration
+	// Directory and Checksums are those of s3mock.Config.
+	Directory, Checksums string
+	OnDownload           func(Download)
+	// OnCheck receives the size of each response with the bytes of an object that does not go to a worker.
+	OnCheck func(byteCount int64)
+}
+
 // Origin is safe for concurrent use.
 type Origin struct {
-	store          *chunkdata.Store
-	onDownload     func(Download)
-	firstByteDelay time.Duration
-	routes         *http.ServeMux
-	// patches maps an object's ID to the bytes of its patch.
-	patches sync.Map
-	server  *http.Server
-	url     string
+	Uploads Uploads
+	config  Config
+	bucket  *s3mock.Server
+	routes  *http.ServeMux
+	// patches and checksums map an object's ID to the bytes of its patch, and to its Checksums.
+	patches, checksums sync.Map
+	server             *http.Server
+	url                string
 
 	connectionCount atomic.Int64
 
@@ -83,18 +101,32 @@ type Origin struct {
 	tunnels     http.Handler
 }
 
-// Start serves the store's objects over plain HTTP on address. Each answer starts after firstByteDelay.
-func Start(address string, store *chunkdata.Store, firstByteDelay time.Duration, onDownload func(Download)) (*Origin, error) {
+// Checksums are those that a store computes during an upload.
+type Checksums struct {
+	// CRC is the CRC-64/NVME.
+	CRC    uint64
+	SHA256 []byte
+}
+
+func newOrigin(config Config) (_ *Origin, err error) {
+	o := &Origin{config: config, routes: http.NewServeMux(), links: map[string]link{}, tunnels: http.NotFoundHandler()}
+	o.Uploads.files = map[string]Download{}
+	o.routes.HandleFunc("/", o.serveBucket)
+	o.bucket, err = s3mock.New(s3mock.Config{Directory: config.Directory, Checksums: config.Checksums, FindObject: o.findObject})
+	return o, err
+}
+
+// Start serves the origin over plain HTTP on address.
+func Start(address string, config Config) (*Origin, error) {
+	origin, err := newOrigin(config)
+	if err != nil {
+		return nil, err
+	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("start the origin: %w", err)
+		return nil, errors.Join(fmt.Errorf("start the origin: %w", err), origin.bucket.Close())
 	}
-	origin := &Origin{
-		store: store, onDownload: onDownload, firstByteDelay: firstByteDelay, routes: http.NewServeMux(),
-		url: "http://" + listener.Addr().String(), links: map[string]link{}, tunnels: http.NotFoundHandler(),
-	}
-	origin.routes.HandleFunc(objectPattern, origin.serveObject)
-	origin.routes.HandleFunc(objectPattern+patchSuffix, origin.serveObject)
+	origin.url = "http://" + listener.Addr().String()
 	origin.acceptMirrors()
 	origin.server = &http.Server{
 		Handler: http.HandlerFunc(origin.routeRequest), ConnState: origin.countConnection,
@@ -104,18 +136,29 @@ func Start(address string, store *chunkdata.Store, firstByteDelay time.Duration,
 	return origin, nil
 }
 
-// URL returns the base URL.
+// URL returns the HTTP server's URL.
 func (o *Origin) URL() string { return o.url }
 
-// GetObjectPath returns the path of an object below the base URL.
-func GetObjectPath(object chunkdata.Object) string {
-	return fmt.Sprintf("/objects/%d/%d", object.Seed, object.Object)
+// GetObjectURL returns the URL of an object for a cluster whose origin is BucketURL or an HTTP server's URL.
+func GetObjectURL(originURL string, object chunkdata.Object) string {
+	if originURL = strings.TrimRight(originURL, "/"); originURL != BucketURL {
+		originURL += bucketPath
+	}
+	return fmt.Sprintf("%s/%d/%d", originURL, object.Seed, object.Object)
 }
 
-// AddPatch stores the patch of an object, and returns its path below the base URL.
+// AddPatch stores the patch of an object, and returns the suffix of its URL after the object's.
 func (o *Origin) AddPatch(object chunkdata.Object, patch []byte) string {
 	o.patches.Store(object.Object, patch)
-	return GetObjectPath(object) + patchSuffix
+	return patchSuffix
+}
+
+// SetChecksums stands for the upload of a generated object.
+func (o *Origin) SetChecksums(object chunkdata.Object, checksums Checksums) {
+	if o.config.Checksums != scenario.ChecksumsSHA256 {
+		checksums.SHA256 = nil
+	}
+	o.checksums.Store(object.Object, checksums)
 }
 
 // SetTunnelHandler passes the CONNECT requests of a proxy's clients to handler.
@@ -148,7 +191,7 @@ func (o *Origin) routeRequest(response http.ResponseWriter, request *http.Reques
 }
 
 // Close closes the listener and every connection.
-func (o *Origin) Close() { _ = o.server.Close() }
+func (o *Origin) Close() { _, _ = o.server.Close(), o.bucket.Close() }
 
 // StartOutage answers 503 until the returned function is called. Outages may overlap.
 func (o *Origin) StartOutage() (end func()) {
@@ -191,54 +234,77 @@ func (o *Origin) waitForLink(ctx context.Context, worker string, byteCount int) 
 	return ctx.Err()
 }
 
-func (o *Origin) serveObject(response http.ResponseWriter, request *http.Request) {
-	id, _ := strconv.ParseUint(request.PathValue("id"), 10, 64)
-	objectPath, isPatch := strings.CutSuffix(request.URL.Path, patchSuffix)
-	o.serveDownload(response, request, Download{Object: id, IsPatch: isPatch}, func(response http.ResponseWriter, request *http.Request) {
-		object := o.store.Get(id)
-		patch, hasPatch := o.patches.Load(id)
-		if object == nil || GetObjectPath(*object) != objectPath || isPatch && !hasPatch {
-			http.NotFound(response, request)
-			return
-		}
-		var content io.ReadSeeker = object.NewReader()
-		if isPatch {
-			content = bytes.NewReader(patch.([]byte))
-		}
-		response.Header().Set("Content-Type", "application/octet-stream")
-		response.Header().Set("ETag", fmt.Sprintf(`"%d-%d"`, object.Seed, id))
-		http.ServeContent(response, request, "", time.Time{}, content)
-	})
+// objectPath is the parsed path of a generated object or of its patch.
+type objectPath struct {
+	seed, id uint64
+	isPatch  bool
 }
 
-// serveDownload applies the delay and the faults to the response of serve, and reports
-// its body as a part of download.
-func (o *Origin) serveDownload(response http.ResponseWriter, request *http.Request, download Download, serve http.HandlerFunc) {
+// parsePath returns the zero value for any other path.
+func parsePath(path string) objectPath {
+	name, isPatch := strings.CutSuffix(strings.TrimPrefix(path, bucketPath+"/"), patchSuffix)
+	seedText, idText, _ := strings.Cut(name, "/")
+	seed, seedErr := strconv.ParseUint(seedText, 10, 64)
+	id, idErr := strconv.ParseUint(idText, 10, 64)
+	if seedErr != nil || idErr != nil {
+		return objectPath{}
+	}
+	return objectPath{seed, id, isPatch}
+}
+
+// findObject implements s3mock.Config.FindObject.
+func (o *Origin) findObject(path string) *s3mock.Object {
+	parsed := parsePath(path)
+	object := o.config.Store.Get(parsed.id)
+	if object == nil || object.Seed != parsed.seed {
+		return nil
+	}
+	etag := fmt.Sprintf("%d-%d", parsed.seed, parsed.id)
+	if !parsed.isPatch {
+		stored, _ := o.checksums.Load(parsed.id)
+		checksums, _ := stored.(Checksums)
+		return &s3mock.Object{Content: object, Size: object.Size, CRC: checksums.CRC, SHA256: checksums.SHA256, ETag: etag}
+	}
+	if stored, exists := o.patches.Load(parsed.id); exists {
+		patch := bytes.NewReader(stored.([]byte))
+		return &s3mock.Object{Content: patch, Size: patch.Size(), ETag: etag}
+	}
+	return nil
+}
+
+// serveBucket applies the delay and the faults to each request, and reports the bytes of objects that it sends.
+func (o *Origin) serveBucket(response http.ResponseWriter, request *http.Request) {
 	worker, isWorker := strings.CutPrefix(request.UserAgent(), userAgentPrefix)
 	if o.waitForLink(request.Context(), worker, 0) != nil {
 		return
 	}
+	parsed := parsePath(request.URL.Path)
+	download := Download{Object: parsed.id, IsPatch: parsed.isPatch}
+	if parsed.id == 0 {
+		download = o.Uploads.findFile(request.URL.Path)
+	}
 	download.Worker, download.Started = worker, time.Now()
-	time.Sleep(o.firstByteDelay)
+	time.Sleep(o.config.FirstByteDelay)
 	link, hasOutage := o.getLink(worker)
 	switch {
 	case hasOutage:
-		http.Error(response, "injected origin outage", http.StatusServiceUnavailable)
+		s3mock.WriteError(response, http.StatusServiceUnavailable, "ServiceUnavailable")
 		return
 	case link.Denied:
-		http.Error(response, "injected denial of access", http.StatusForbidden)
+		s3mock.WriteError(response, http.StatusForbidden, "AccessDenied")
 		return
 	}
 	writer := &linkWriter{ResponseWriter: response, wait: func(byteCount int) error { return o.waitForLink(request.Context(), worker, byteCount) }}
-	// A reverse proxy ends a broken response with a panic, and its bytes count too.
-	defer func() {
-		_, _ = fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-", &download.Offset) // Without a range it stays zero.
-		download.Bytes = writer.byteCount
-		if isWorker && download.Bytes > 0 && o.store.Get(download.Object) != nil {
-			o.onDownload(download)
-		}
-	}()
-	serve(writer, request)
+	o.bucket.ServeHTTP(writer, request)
+	o.Uploads.observeRequest(request)
+	_, _ = fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-", &download.Offset) // Without a range it stays zero.
+	switch download.Bytes = writer.byteCount; {
+	case request.Method != http.MethodGet || download.Bytes == 0 || o.config.Store.Get(download.Object) == nil:
+	case isWorker:
+		o.config.OnDownload(download)
+	case o.config.OnCheck != nil:
+		o.config.OnCheck(download.Bytes)
+	}
 }
 
 // linkWriter applies a link's conditions to a response body and counts its bytes.

@@ -2,41 +2,29 @@ package httporigin
 
 import (
 	"net/http"
-	"net/http/httputil"
-	"net/url"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/bench/chunkdata"
+	"github.com/fathom-archive/chunksched/internal/origin"
 )
 
-// Uploads passes every request that is not for generated data to a real file origin,
-// and tells which object each uploaded file belongs to. It is safe for concurrent use.
+// Uploads tells which object each uploaded file belongs to. It is safe for concurrent use.
 type Uploads struct {
-	origin     *Origin
-	fileOrigin http.Handler
-
 	mutex sync.Mutex
 	// files is by path.
-	files      map[string]Download
-	expected   *chunkdata.Object
-	lastUpload time.Time
+	files          map[string]Download
+	expected       *chunkdata.Object
+	expectedSHA256 string
+	lastUpload     time.Time
 }
 
-// AcceptUploads may be called once.
-func (o *Origin) AcceptUploads(fileOriginAddress string) *Uploads {
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: fileOriginAddress})
-	proxy.ErrorLog = o.server.ErrorLog
-	uploads := &Uploads{origin: o, fileOrigin: proxy, files: map[string]Download{}}
-	o.routes.HandleFunc("/", uploads.serveFile)
-	return uploads
-}
-
-// Expect attributes the following uploads to object. One of another size is its patch.
-func (u *Uploads) Expect(object *chunkdata.Object) {
+// Expect attributes the following uploads to object. One whose name lacks its SHA-256 is its patch.
+func (u *Uploads) Expect(object *chunkdata.Object, sha256 string) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.expected, u.lastUpload = object, time.Now()
+	u.expected, u.expectedSHA256, u.lastUpload = object, sha256, time.Now()
 }
 
 // GetLastUploadTime returns the end of the last upload since Expect, or else the time of that call.
@@ -46,15 +34,23 @@ func (u *Uploads) GetLastUploadTime() time.Time {
 	return u.lastUpload
 }
 
-func (u *Uploads) serveFile(response http.ResponseWriter, request *http.Request) {
-	u.mutex.Lock()
-	file := u.files[request.URL.Path]
-	u.mutex.Unlock()
-	u.origin.serveDownload(response, request, file, u.fileOrigin.ServeHTTP)
+func (u *Uploads) findFile(path string) Download {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if request.Method == http.MethodPut && u.expected != nil {
-		u.files[request.URL.Path] = Download{Object: u.expected.Object, IsPatch: request.ContentLength != u.expected.Size}
+	return u.files[path]
+}
+
+// observeRequest is called after each response.
+func (u *Uploads) observeRequest(request *http.Request) {
+	path := request.URL.Path
+	isUpload := request.Method == http.MethodPut || request.Method == http.MethodPost && request.URL.Query().Has("uploadId")
+	if !isUpload || strings.Contains(path, origin.ArchiveDirectory) {
+		return
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.expected != nil {
+		u.files[path] = Download{Object: u.expected.Object, IsPatch: !strings.Contains(path, u.expectedSHA256)}
 		u.lastUpload = time.Now()
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/checker"
 )
 
 // bucketRatio is the ratio of consecutive bucket bounds, and so bounds a quantile's relative error.
@@ -43,6 +45,7 @@ type Report struct {
 	CheckedCount int64            `json:"checked"`
 	WrongCount   int64            `json:"wrong"`
 	FailedCount  int64            `json:"failed"`
+	UnsentCount  int64            `json:"unsent"`
 	Violations   map[string]int64 `json:"violations"`
 	Examples     []string         `json:"examples"`
 }
@@ -91,6 +94,7 @@ func Merge(reports []*Report) (*Report, error) {
 		merged.CheckedCount += report.CheckedCount
 		merged.WrongCount += report.WrongCount
 		merged.FailedCount += report.FailedCount
+		merged.UnsentCount += report.UnsentCount
 		addCounts(merged.Violations, report.Violations)
 	}
 	slices.Sort(merged.Shares)
@@ -100,12 +104,12 @@ func Merge(reports []*Report) (*Report, error) {
 	return merged, nil
 }
 
-// Err returns an error after a wrong answer or another violation. A failed query is neither.
+// Err returns an error after a wrong answer, another violation or an unsent query. A failed query is none of these.
 func (r *Report) Err() error {
 	if r.WrongCount > 0 || sumCounts(r.Violations) > 0 {
 		return fmt.Errorf("%d wrong answers; violations by promise: %v", r.WrongCount, r.Violations)
 	}
-	return nil
+	return checker.QueryCounts{Unsent: r.UnsentCount}.CheckSent()
 }
 
 func (i Interval) addInterval(other Interval) {

@@ -42,6 +42,7 @@ func (c *PutCommand) run(ctx context.Context, change *scenario.Change, object *c
 	var writers errgroup.Group
 	writers.Go(func() error { return writeObject(oldPath, object.Base) })
 	writers.Go(func() error { return writeObject(newPath, object) })
+	sha256 := object.ComputeSHA256()
 	if err := writers.Wait(); err != nil {
 		return nil, started, uploaded, err
 	}
@@ -50,7 +51,7 @@ func (c *PutCommand) run(ctx context.Context, change *scenario.Change, object *c
 	var diagnostics bytes.Buffer
 	command.Stderr = &diagnostics
 	started = time.Now()
-	c.Uploads.Expect(object)
+	c.Uploads.Expect(object, sha256)
 	output, err := command.Output()
 	accepted = new(pb.Change)
 	if err == nil {

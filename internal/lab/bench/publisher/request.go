@@ -3,9 +3,11 @@ package publisher
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
-	"strings"
+	"io"
 
+	"github.com/minio/crc64nvme"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -59,13 +61,17 @@ func (p *Publisher) buildRequest(ctx context.Context, change *scenario.Change) (
 }
 
 func (p *Publisher) describeObject(ctx context.Context, object *chunkdata.Object, spec *pb.ChunkSpec) error {
-	originURL := strings.TrimRight(p.config.OriginURL, "/")
-	spec.Url, spec.Format = originURL+httporigin.GetObjectPath(*object), pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
-	described, _, err := parts.Describe(ctx, parts.Object{Chunk: spec, Stream: object.NewReader(), Content: object, KeyField: "key", PartSize: p.partSize.Load()})
+	spec.Url, spec.Format = httporigin.GetObjectURL(p.config.OriginURL, *object), pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
+	crc := crc64nvme.New()
+	described, _, err := parts.Describe(ctx, parts.Object{
+		Chunk: spec, Stream: io.TeeReader(object.NewReader(), crc), Content: object, KeyField: "key", PartSize: p.partSize.Load(),
+	})
 	if err != nil {
 		return fmt.Errorf("describe object %d: %w", object.Object, err)
 	}
 	proto.Merge(spec, described)
+	digest, _ := hex.DecodeString(spec.Sha256) // Describe has encoded it.
+	p.config.Origin.SetChecksums(*object, httporigin.Checksums{CRC: crc.Sum64(), SHA256: digest})
 	spec.ValidatedKeys = format.DescribeKeys(spec, "key")
 	if object.Base == nil {
 		return nil
@@ -76,7 +82,7 @@ func (p *Publisher) describeObject(ctx context.Context, object *chunkdata.Object
 	}
 	spec.Patch = &pb.Patch{
 		BaseSha256: []string{object.Base.ComputeSHA256()},
-		Url:        originURL + p.config.Origin.AddPatch(*object, encoded.Bytes()), Size: int64(encoded.Len()),
+		Url:        spec.Url + p.config.Origin.AddPatch(*object, encoded.Bytes()), Size: int64(encoded.Len()),
 	}
 	return nil
 }
