@@ -170,7 +170,9 @@ func (v *leaderView) visitRecoveryEnd() {
 	})
 }
 
-func (v *leaderView) hasFloor(changeID uint64) bool { return v.state.belowFloor&changeSet(changeID) == 0 }
+func (v *leaderView) hasFloor(changeID uint64) bool {
+	return v.state.belowFloor&changeSet(changeID) == 0
+}
 
 func (v *leaderView) visitCommits() {
 	// The changes are interchangeable, so a commit decides the first undecided one, or all.
@@ -231,7 +233,8 @@ func (v *leaderView) visitRelease(progress generation.Progress) {
 	sequence := uint64(v.records.publishedSequence)
 	if v.omission == omitArchivedPublication {
 		progress.Archived = sequence
-	} else if v.omission == omitWitnessedPublication {
+	}
+	if v.omission == omitWitnessedPublication {
 		progress.Witnessed = sequence
 	}
 	var timeout faultSet

@@ -5083,7 +5083,9 @@ type RestoreResponse struct {
 	// The backup was of another cluster, and has replaced this one.
 	ReplacedCluster bool `protobuf:"varint,3,opt,name=replaced_cluster,json=replacedCluster,proto3" json:"replaced_cluster,omitempty"`
 	// The chunks whose objects were not found. The changes leave their keys as they are.
-	MissingCount  uint32 `protobuf:"varint,4,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	MissingCount uint32 `protobuf:"varint,4,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	// With replaced_cluster: what later calls must send in the header Chunksched-Copy-Id. Only a copy has one.
+	CopyId        string `protobuf:"bytes,5,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5146,6 +5148,13 @@ func (x *RestoreResponse) GetMissingCount() uint32 {
 	return 0
 }
 
+func (x *RestoreResponse) GetCopyId() string {
+	if x != nil {
+		return x.CopyId
+	}
+	return ""
+}
+
 type RecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -5189,7 +5198,9 @@ type RecoveryResponse struct {
 	// The schedulers become a copy: by DeclareCopy, or because the archive's cluster is running on another archive.
 	IsCopy bool `protobuf:"varint,2,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	// From WaiveWorkerMajority: the changes that the archive lacks count as lost, and pending ones are cancelled.
-	AcceptsLoss   bool `protobuf:"varint,3,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"`
+	AcceptsLoss bool `protobuf:"varint,3,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"`
+	// With is_copy: what later calls must send in the header Chunksched-Copy-Id.
+	CopyId        string `protobuf:"bytes,4,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5243,6 +5254,13 @@ func (x *RecoveryResponse) GetAcceptsLoss() bool {
 		return x.AcceptsLoss
 	}
 	return false
+}
+
+func (x *RecoveryResponse) GetCopyId() string {
+	if x != nil {
+		return x.CopyId
+	}
+	return ""
 }
 
 var File_chunksched_v1_api_proto protoreflect.FileDescriptor
@@ -5659,18 +5677,20 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\acall_id\x18\b \x01(\tR\x06callId\x12.\n" +
 	"\x13observed_cluster_id\x18\t \x01(\tR\x11observedClusterId\x12+\n" +
 	"\x11observed_snapshot\x18\n" +
-	" \x01(\x04R\x10observedSnapshot\"\xae\x01\n" +
+	" \x01(\x04R\x10observedSnapshot\"\xc7\x01\n" +
 	"\x0fRestoreResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12)\n" +
 	"\x10replaced_cluster\x18\x03 \x01(\bR\x0freplacedCluster\x12#\n" +
-	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\"\x11\n" +
-	"\x0fRecoveryRequest\"m\n" +
+	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\x12\x17\n" +
+	"\acopy_id\x18\x05 \x01(\tR\x06copyId\"\x11\n" +
+	"\x0fRecoveryRequest\"\x86\x01\n" +
 	"\x10RecoveryResponse\x12\x1d\n" +
 	"\n" +
 	"was_needed\x18\x01 \x01(\bR\twasNeeded\x12\x17\n" +
 	"\ais_copy\x18\x02 \x01(\bR\x06isCopy\x12!\n" +
-	"\faccepts_loss\x18\x03 \x01(\bR\vacceptsLoss2\xf6\x1a\n" +
+	"\faccepts_loss\x18\x03 \x01(\bR\vacceptsLoss\x12\x17\n" +
+	"\acopy_id\x18\x04 \x01(\tR\x06copyId2\xf6\x1a\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +

@@ -382,7 +382,9 @@ type JoinToken struct {
 	Datasets             []string `protobuf:"bytes,6,rep,name=datasets,proto3" json:"datasets,omitempty"`
 	ExpiresAtUnixSeconds int64    `protobuf:"varint,7,opt,name=expires_at_unix_seconds,json=expiresAtUnixSeconds,proto3" json:"expires_at_unix_seconds,omitempty"`
 	// Set instead of name.
-	InvitationId  string `protobuf:"bytes,8,opt,name=invitation_id,json=invitationId,proto3" json:"invitation_id,omitempty"`
+	InvitationId string `protobuf:"bytes,8,opt,name=invitation_id,json=invitationId,proto3" json:"invitation_id,omitempty"`
+	// Empty unless the cluster is a copy with its source's CA.
+	CopyId        string `protobuf:"bytes,9,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +475,13 @@ func (x *JoinToken) GetInvitationId() string {
 	return ""
 }
 
+func (x *JoinToken) GetCopyId() string {
+	if x != nil {
+		return x.CopyId
+	}
+	return ""
+}
+
 var File_chunksched_v1_identity_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_identity_proto_rawDesc = "" +
@@ -502,7 +511,7 @@ const file_chunksched_v1_identity_proto_rawDesc = "" +
 	"\vlist_digest\x18\x02 \x01(\fR\n" +
 	"listDigest\x12\x1b\n" +
 	"\tlist_page\x18\x03 \x03(\tR\blistPage\x12'\n" +
-	"\x0fscheduler_names\x18\x04 \x03(\tR\x0eschedulerNames\"\x8e\x02\n" +
+	"\x0fscheduler_names\x18\x04 \x03(\tR\x0eschedulerNames\"\xa7\x02\n" +
 	"\tJoinToken\x12%\n" +
 	"\x0eca_fingerprint\x18\x01 \x01(\fR\rcaFingerprint\x12\x1e\n" +
 	"\n" +
@@ -513,7 +522,8 @@ const file_chunksched_v1_identity_proto_rawDesc = "" +
 	"\boperator\x18\x05 \x01(\tR\boperator\x12\x1a\n" +
 	"\bdatasets\x18\x06 \x03(\tR\bdatasets\x125\n" +
 	"\x17expires_at_unix_seconds\x18\a \x01(\x03R\x14expiresAtUnixSeconds\x12#\n" +
-	"\rinvitation_id\x18\b \x01(\tR\finvitationId2\xec\x01\n" +
+	"\rinvitation_id\x18\b \x01(\tR\finvitationId\x12\x17\n" +
+	"\acopy_id\x18\t \x01(\tR\x06copyId2\xec\x01\n" +
 	"\x0fIdentityService\x12?\n" +
 	"\x04Join\x12\x1a.chunksched.v1.JoinRequest\x1a\x1b.chunksched.v1.JoinResponse\x12B\n" +
 	"\x05Renew\x12\x1b.chunksched.v1.RenewRequest\x1a\x1c.chunksched.v1.RenewResponse\x12T\n" +

@@ -472,7 +472,7 @@ type SchedulerServiceClient interface {
 	RestoreAsCopy(context.Context) (SchedulerServiceRestoreAsCopyClientStream, error)
 	// AuthorizeRecovery lets schedulers recover although the archive has other addresses. It is not forwarded, and needs no leader.
 	AuthorizeRecovery(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
-	// DeclareCopy makes the schedulers a copy of their cluster, with a new cluster ID. It needs no leader.
+	// DeclareCopy makes the schedulers a copy of their cluster, with a new cluster ID. They must have no leader.
 	// A leader accepts it only for a cluster that v0.3.0 or earlier has created, and only if no node reports to it.
 	DeclareCopy(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
 	// WaiveWorkerMajority lets a recovery publish without a majority of the workers.
@@ -624,7 +624,7 @@ type SchedulerServiceHandler interface {
 	RestoreAsCopy(context.Context, SchedulerServiceRestoreAsCopyServerStream) (*v1.RestoreResponse, error)
 	// AuthorizeRecovery lets schedulers recover although the archive has other addresses. It is not forwarded, and needs no leader.
 	AuthorizeRecovery(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
-	// DeclareCopy makes the schedulers a copy of their cluster, with a new cluster ID. It needs no leader.
+	// DeclareCopy makes the schedulers a copy of their cluster, with a new cluster ID. They must have no leader.
 	// A leader accepts it only for a cluster that v0.3.0 or earlier has created, and only if no node reports to it.
 	DeclareCopy(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
 	// WaiveWorkerMajority lets a recovery publish without a majority of the workers.
