@@ -177,6 +177,7 @@ var downloadReasons = map[pb.Reason]string{
 	pb.Reason_REASON_LAST_COPY:    "to repair a chunk that has one copy left",
 	pb.Reason_REASON_REPAIR:       "to replace a lost replica",
 	pb.Reason_REASON_CHANGE:       "for a change",
+	pb.Reason_REASON_APPENDS:      "for a backlog of appends",
 	pb.Reason_REASON_LARGE_CHANGE: "for a large change",
 	pb.Reason_REASON_DRAIN:        "to drain another worker",
 	pb.Reason_REASON_HOT:          "as an extra replica of a hot chunk",

@@ -37,7 +37,8 @@ func TestChecksumDetectsChangedAndSwappedStates(t *testing.T) {
 func TestPriorityOrder(t *testing.T) {
 	var ranks []int
 	for _, reason := range []pb.Reason{
-		pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_LAST_COPY, pb.Reason_REASON_CHANGE, pb.Reason_REASON_REPAIR, pb.Reason_REASON_LARGE_CHANGE,
+		pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_LAST_COPY, pb.Reason_REASON_CHANGE, pb.Reason_REASON_APPENDS,
+		pb.Reason_REASON_REPAIR, pb.Reason_REASON_LARGE_CHANGE,
 		pb.Reason_REASON_DRAIN, pb.Reason_REASON_HOT, pb.Reason_REASON_BULK_CHANGE, pb.Reason_REASON_BALANCE,
 	} {
 		ranks = append(ranks, nodeprotocol.GetPriority(reason))

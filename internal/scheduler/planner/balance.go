@@ -53,15 +53,13 @@ type balancer struct {
 
 // inflowMeter measures the bytes that are assigned for reasons other than balance.
 type inflowMeter struct {
-	// ByteCount is their exponentially decayed sum as of updatedAt.
-	byteCount            float64
-	startedAt, updatedAt time.Duration
+	decayingSum
+	startedAt time.Duration
 }
 
 // measureRate decays the sum with a time constant of windowSeconds, and returns bytes per second.
 func (m *inflowMeter) measureRate(now time.Duration, windowSeconds float64) float64 {
-	m.byteCount, m.updatedAt = m.byteCount*math.Exp(-(now-m.updatedAt).Seconds()/windowSeconds), now
-	return m.byteCount / (windowSeconds * -math.Expm1(-(now-m.startedAt).Seconds()/windowSeconds))
+	return m.decayTo(now, windowSeconds) / (windowSeconds * -math.Expm1(-(now-m.startedAt).Seconds()/windowSeconds))
 }
 
 // canRebalance ignores the pause during a restore, which only relists: its floors need free space on enough operators.

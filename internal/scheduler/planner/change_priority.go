@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -8,7 +9,7 @@ import (
 
 // A change's priority follows from its remaining work. One that would occupy much of the
 // fleet, like a burst of appends or of one stream's corrections, yields to repairs and to other
-// corrections. Its last downloads, for which all the others wait, are as urgent as a correction.
+// corrections; append_streams.go has the exception. Its last downloads, for which all the others wait, are as urgent as a correction.
 
 // minLargeReplicas is the number of downloads that is a small change in any fleet.
 const minLargeReplicas = 32
@@ -19,6 +20,8 @@ func (t *changeTracker) classifyChange(current *changeTask) pb.Reason {
 		return priority.BulkChange
 	case t.isNearlyPlaced(current):
 		return priority.SmallChange
+	case current.isAppend() && current.backlog.precedesRepairs:
+		return priority.Appends
 	default:
 		return priority.LargeChange
 	}
@@ -28,8 +31,8 @@ func (t *changeTracker) classifyChange(current *changeTask) pb.Reason {
 func (t *changeTracker) isNearlyPlaced(current *changeTask) bool {
 	change := current.change
 	versionCount := current.transferShare * float64(int64(len(change.Adds()))-current.readyCount)
-	if current.isAppend {
-		versionCount += float64(t.appendCount - 1)
+	if current.isAppend() {
+		versionCount += float64(current.backlog.getCompetingCount() - 1)
 	} else if current.correctionCount > 0 {
 		versionCount += current.transferShare * float64(t.correctionCounts[getChangeStream(change)]-current.correctionCount)
 	}
@@ -66,8 +69,13 @@ func (t *changeTracker) updatePriority(current *changeTask) {
 		return
 	}
 	t.grantSparesAfterLosses(current)
-	if current.reason == priority.LargeChange {
-		current.reason = priority.SmallChange
+	t.raisePriority(current)
+}
+
+// raisePriority classifies a started change again. Its priority never falls.
+func (t *changeTracker) raisePriority(current *changeTask) {
+	if reason := t.classifyChange(current); nodeprotocol.Precedes(reason, current.reason) {
+		current.reason = reason
 		t.reviewUnready(current)
 	}
 }

@@ -16,12 +16,14 @@ import (
 
 // getSpareBytes returns the disk space that is neither used, reserved nor headroom.
 func (t *changeTracker) getSpareBytes(isBulk bool) int64 {
-	return t.fleet.FreeBytes - t.reservedBytes - t.fleet.GetHeadroom(isBulk)
+	return t.getUnreservedBytes() - t.fleet.GetHeadroom(isBulk)
 }
+
+func (t *changeTracker) getUnreservedBytes() int64 { return t.fleet.FreeBytes - t.reservedBytes }
 
 // getSpaceForChanges returns the space that the change could get if only the listed replicas remained.
 func (t *changeTracker) getSpaceForChanges(change placement.Change) int64 {
-	return t.fleet.Capacity - t.State.GetListedBytes() - t.fleet.GetHeadroom(change.IsBulk())
+	return t.fleet.Capacity - t.State.GetListedBytes() - t.getHeadroom(change)
 }
 
 // getSpaceAfterChange grows with the fleet, with each deletion and with a lower floor.
@@ -34,11 +36,12 @@ func findLargestAddition(change placement.Change) placement.Version {
 }
 
 // changeReasons names the queue of demands for each index of changeTracker.waiting.
-var changeReasons = [...]pb.Reason{priority.SmallChange, priority.LargeChange, priority.BulkChange}
+var changeReasons = [...]pb.Reason{priority.SmallChange, priority.Appends, priority.BulkChange}
 
 // startChanges starts waiting changes, oldest first, as far as their whole footprints fit.
 func (t *changeTracker) startChanges() {
 	t.resynchronizeChanges()
+	t.rankAppendBacklogs()
 	t.retryPostponedChanges()
 	for i, reason := range changeReasons {
 		t.startWaitingChanges(t.waiting[i], reason)
@@ -67,8 +70,8 @@ func (t *changeTracker) retryPostponedChanges() {
 	}
 }
 
-// startWaitingChanges starts no more of a stream than the fleet can soon download. Each dataset
-// has its own limit, because the demands of another may wait for one stalled worker.
+// startWaitingChanges starts no more of a stream than the fleet can soon download. Each dataset has its own
+// limit, because the demands of another may wait for one stalled worker. So have the appends of each stream.
 func (t *changeTracker) startWaitingChanges(waiting waitingChanges, defaultReason pb.Reason) {
 	minVisitsLeft, startedCounts := t.VisitsLeft-startVisits, map[changeStream]int{}
 	getReason := func(stream changeStream) pb.Reason {
@@ -78,7 +81,11 @@ func (t *changeTracker) startWaitingChanges(waiting waitingChanges, defaultReaso
 		return defaultReason
 	}
 	isQueueFull := func(stream changeStream) bool {
-		return startedCounts[stream]+t.queues.byReason[getReason(stream)].counts[stream.dataset] >= maxReviewsPerStep/2
+		queuedCount := t.queues.byReason[getReason(stream)].counts[stream.dataset]
+		if defaultReason == priority.Appends {
+			queuedCount = t.appendBacklogs[stream].queuedCount
+		}
+		return startedCounts[stream]+queuedCount >= maxReviewsPerStep/2
 	}
 	// The queue does not drain while downloads are paused, but adoptions and links must go on.
 	isSkipped := func(stream changeStream) bool {
@@ -93,7 +100,7 @@ func (t *changeTracker) startWaitingChanges(waiting waitingChanges, defaultReaso
 		} else {
 			t.startChange(current)
 			startedCounts[stream]++
-			if current.reason == getReason(stream) {
+			if current.reason == getReason(stream) || current.isAppend() && current.reason != priority.SmallChange {
 				startedCounts[stream] += len(change.Adds())
 			}
 		}
@@ -118,6 +125,9 @@ func (t *changeTracker) startChange(current *changeTask) {
 	t.proposeOnChange(current, placement.OpStartChange, "")
 	t.setStarted(current, true)
 	current.startedUnderLoad = t.recordCorrectionLoad(current)
+	if current.canUseReserve {
+		t.addCorrectedBytes(current.footprint)
+	}
 	t.grantSpares(current)
 	t.clearStarved(current)
 	t.extras.inheritExtras(current)
@@ -163,7 +173,7 @@ func (t *changeTracker) findStartBlocker(current *changeTask) string {
 		return candidate.GetFreeBytes() >= candidate.Worker.GetCharge(largest)
 	}
 	// A change whose copies are all held takes none of the headroom.
-	if t.fitsInSpace(change, max(t.getSpareBytes(change.IsBulk()), 0)) && t.countOperators(t.fleet.Usable, change, hasSpace) >= change.Dataset().Replicas() {
+	if t.fitsInSpace(change, max(t.getUnreservedBytes()-t.getHeadroom(change), 0)) && t.countOperators(t.fleet.Usable, change, hasSpace) >= change.Dataset().Replicas() {
 		return ""
 	}
 	if reason := t.explainNoCapacity(change); reason != "" {

@@ -34,8 +34,10 @@ type changeTask struct {
 	// lossCount departures have taken a version's floor, the last at lostAt.
 	lossCount int
 	lostAt    time.Duration
-	// isAppend means that it has normal priority and removes nothing.
-	isAppend bool
+	// backlog is nil unless it is an append: it has normal priority and removes nothing.
+	backlog *appendBacklog
+	// canUseReserve means that it is a small correction without net growth, and not of a burst; see correction_reserve.go.
+	canUseReserve bool
 	// correctionCount is its part of changeTracker.correctionCounts.
 	correctionCount int
 	// isStarted includes a start that the last step proposed.
@@ -87,8 +89,8 @@ type changeTracker struct {
 	queues *demandQueues
 	extras extraReplicaOwner
 
-	byChange    map[placement.Change]*changeTask
-	appendCount int64
+	byChange       map[placement.Change]*changeTask
+	appendBacklogs map[changeStream]*appendBacklog
 	// correctionCounts holds the additions of the corrections that are small by themselves. It has no zero.
 	correctionCounts map[changeStream]int
 	started          changeSet
@@ -111,8 +113,10 @@ type changeTracker struct {
 	// younger change of its priority or below starts before it has its space.
 	starved *changeTask
 
-	changeSizes    sizeWindow
-	correctionLoad correctionLoad
+	changeSizes sizeWindow
+	// correctionLoad sums the bytes that small corrections transfer, and correctedBytes the space that they take.
+	correctionLoad, correctedBytes decayingSum
+	reserve                        diskReserve
 	// spareCredit is the bytes that corrections may spend on spares.
 	spareCredit float64
 }
@@ -122,6 +126,7 @@ func newChangeTracker(context *planning.Context, workers *fleet.Fleet, tasks *ta
 		Context: context, fleet: workers, tasks: tasks, queues: queues,
 		byChange: map[placement.Change]*changeTask{}, correctionCounts: map[changeStream]int{},
 		waiting: [...]waitingChanges{{}, {}, {}}, missing: newMissingReplicaTotals(),
+		appendBacklogs: map[changeStream]*appendBacklog{},
 	}
 }
 
@@ -140,8 +145,9 @@ func (t *changeTracker) updateSums(current *changeTask) {
 	}
 	t.pendingReplicaCount += replicaCount - current.replicaCount
 	t.pendingBytes += footprint - current.footprint
-	if current.isAppend {
+	if current.isAppend() {
 		t.appendBytes += footprint - current.footprint
+		current.backlog.byteCount += footprint - current.footprint
 	}
 	t.waitingBytes += waitingBytes - current.waitingBytes
 	current.replicaCount, current.footprint, current.waitingBytes = replicaCount, footprint, waitingBytes
@@ -151,7 +157,7 @@ func (t *changeTracker) getWaiting(current *changeTask) waitingChanges {
 	switch {
 	case current.change.IsBulk():
 		return t.waiting[2]
-	case current.isAppend:
+	case current.isAppend():
 		return t.waiting[1]
 	default:
 		return t.waiting[0]
@@ -193,7 +199,9 @@ func (t *changeTracker) observeChange(change placement.Change) {
 			t.setStarted(current, false)
 			t.getWaiting(current).removeChange(change)
 			t.updateSums(current)
-			setCountedFlag(&current.isAppend, &t.appendCount, false)
+			if current.isAppend() {
+				t.removeAppend(current)
+			}
 			t.setCorrectionCount(current, 0)
 			delete(t.byChange, change)
 			t.clearStarved(current)
@@ -201,12 +209,7 @@ func (t *changeTracker) observeChange(change placement.Change) {
 		return
 	}
 	if current == nil {
-		current = &changeTask{change: change}
-		t.byChange[change] = current
-		setCountedFlag(&current.isAppend, &t.appendCount, !change.IsBulk() && len(change.Removes()) == 0)
-		if !change.IsBulk() && !current.isAppend && !t.isLarge(float64(len(change.Adds())), change.Dataset()) {
-			t.setCorrectionCount(current, len(change.Adds()))
-		}
+		current = t.addChange(change)
 	}
 	t.setStarted(current, change.IsStarted())
 	t.updateSums(current)
@@ -217,6 +220,20 @@ func (t *changeTracker) observeChange(change placement.Change) {
 	if !change.IsStarted() && current.waitingReason == "" {
 		t.getWaiting(current).addChange(current)
 	}
+}
+
+func (t *changeTracker) addChange(change placement.Change) *changeTask {
+	current := &changeTask{change: change}
+	t.byChange[change] = current
+	switch {
+	case change.IsBulk():
+	case len(change.Removes()) == 0:
+		t.addAppend(current)
+	case !t.isLarge(float64(len(change.Adds())), change.Dataset()):
+		t.setCorrectionCount(current, len(change.Adds()))
+		current.canUseReserve = !hasNetGrowth(change) && !t.isLarge(float64(t.correctionCounts[getChangeStream(change)]), change.Dataset())
+	}
+	return current
 }
 
 func (t *changeTracker) setStarted(current *changeTask, isStarted bool) {

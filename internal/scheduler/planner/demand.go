@@ -46,6 +46,8 @@ type demandQueue struct {
 type demand struct {
 	task    *task
 	dataset placement.Dataset
+	// backlog is nil unless the version belongs to an append.
+	backlog *appendBacklog
 	// holderCheckAt is when serveHeldContents, having found no worker with its bytes, searches again.
 	holderCheckAt time.Duration
 	// readRate is the version's reported reads per second when it was queued.
@@ -83,9 +85,15 @@ func (q *demandQueue) insert(added demand) {
 		q.counts = map[placement.Dataset]int{}
 	}
 	q.counts[added.dataset]++
+	if added.backlog != nil {
+		added.backlog.queuedCount++
+	}
 }
 
 func (q *demandQueue) countRemoval(removed demand) {
+	if removed.backlog != nil {
+		removed.backlog.queuedCount--
+	}
 	if q.counts[removed.dataset]--; q.counts[removed.dataset] == 0 {
 		delete(q.counts, removed.dataset)
 	}
@@ -97,8 +105,11 @@ func (q *demandQueues) newDemand(task *task, reason pb.Reason) demand {
 	case reason == priority.SmallChange:
 		// The largest chunks of a burst get the fastest workers.
 		added.rank = uint64(math.MaxInt64 - task.version.Size())
+	case task.change != nil && task.change.isAppend():
+		added.backlog = task.change.backlog
+		added.batch, added.rank = added.backlog.getSizeClass(), task.change.change.ID()
 	case task.change != nil:
-		added.batch, added.rank = task.change.change.ID(), 0
+		added.batch = maxSizeClass + task.change.change.ID()
 	default:
 		// A version keeps its position when it returns from a backoff or from another queue.
 		// The first of a batch gets the newest joiner. In a fixed order, that would always be the

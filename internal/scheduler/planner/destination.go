@@ -47,6 +47,8 @@ type request struct {
 	hasFloorWithDraining bool
 	// minOperatorFreeBytes, if not zero, means that started changes may need the space of an operator with less.
 	minOperatorFreeBytes int64
+	// reserve is the space that the replica leaves for corrections.
+	reserve diskReserve
 	// needsIdleWorker excludes the workers that have a download of this reason.
 	needsIdleWorker bool
 	// ignoresSlots lets the download wait in a busy worker's queue, where it needs no further commit.
@@ -72,6 +74,7 @@ func (s *selector) newRequest(task *task, c *replicaSummary, reason pb.Reason) r
 		version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn,
 		spread: s.fleet.GetSiteSpread(version, c.holders, c.incoming), age: s.tasks.getAge(task), ignoresSlots: slices.Contains(s.PublishedSplits, version),
 	}
+	r.reserve = s.changes.getDiskReserve(task, reason)
 	operators := listOperators(c.holders, c.incoming)
 	r.isExtra = len(operators) >= version.Floor() && !priority.IsEmergency(reason)
 	r.joiners, r.commonRelays = s.listJoiners(&r, c), listCommonRelays(version, c.holders, c.incoming)
@@ -91,7 +94,7 @@ func (s *selector) newRequest(task *task, c *replicaSummary, reason pb.Reason) r
 
 // allows checks the rules of placement.
 func (r *request) allows(candidate *fleet.Node) bool {
-	return candidate.GetFreeBytes() >= candidate.Worker.GetCharge(r.version) && r.allowsWorker(candidate)
+	return candidate.GetFreeBytes()-r.reserve.getBytes(candidate) >= candidate.Worker.GetCharge(r.version) && r.allowsWorker(candidate)
 }
 
 // allowsWorker checks all of them but the disk space.
@@ -140,6 +143,9 @@ func (s *selector) relaxPlacement(r *request) bool {
 		switch {
 		case r.requiredOperator != "":
 			r.requiredOperator = ""
+		case r.reserve != diskReserve{} && r.version.Phase() == catalog.Pending && !r.isExtra:
+			// Its start has left the reserve in the fleet, although not on each disk.
+			r.reserve = diskReserve{}
 		case len(r.excludedOperators) > 0 && !r.needsOtherOperator && s.canRepeatOperator(r):
 			r.excludedOperators = nil
 		default:

@@ -138,7 +138,7 @@ func (d *dispatcher) getFreeSeconds(reason pb.Reason, waitingCount int) float64 
 		return 0
 	}
 	waitingBytes := float64(waitingCount) * d.fleet.Model.MeanSize
-	if reason == priority.LargeChange || reason == priority.BulkChange {
+	if priority.IsLongChange(reason) {
 		// Each demand stands for several replicas. Repairs may take some of the time.
 		const replicasPerDemand, timeShare = 3, 2.0 / 3
 		waitingBytes = timeShare * min(replicasPerDemand*waitingBytes, float64(d.changes.reservedBytes))

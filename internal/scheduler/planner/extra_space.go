@@ -29,7 +29,7 @@ func (h *hotReplicas) getSpaceAboveFloors() int64 {
 
 // getClaimedBytes returns the part of spaceAboveFloors that the change needs.
 func (t *changeTracker) getClaimedBytes(change placement.Change) int64 {
-	return t.getFootprint(change) + t.fleet.GetHeadroom(change.IsBulk()) - t.fleet.GetHeadroom(false)
+	return t.getFootprint(change) + t.getHeadroom(change) - t.fleet.GetHeadroom(false)
 }
 
 // claimExtraSpace is called at each postponement of the change.

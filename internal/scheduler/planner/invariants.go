@@ -14,7 +14,7 @@ func (p *Planner) CheckSettled() error {
 	switch {
 	case len(p.tasks.byVersion) > 0 || !p.IsIdle():
 		return fmt.Errorf("the planner has %d tasks, and %d versions to review", len(p.tasks.byVersion), p.tasks.dirty.getLength()+p.tasks.sweep.getLength())
-	case len(a.byChange)+len(a.correctionCounts)+a.started.Len()+len(a.waiting[0])+len(a.waiting[1])+len(a.waiting[2]) > 0 || a.starved != nil:
+	case len(a.byChange)+len(a.appendBacklogs)+len(a.correctionCounts)+a.started.Len()+len(a.waiting[0])+len(a.waiting[1])+len(a.waiting[2]) > 0 || a.starved != nil:
 		return fmt.Errorf("the planner tracks %d changes, of which %d are started", len(a.byChange), a.started.Len())
 	case a.getUnplacedBytes() != 0 || a.pendingBytes != 0 || p.fleet.CopyBytes != [priority.Count]int64{}:
 		return fmt.Errorf("the planner counts %d unplaced, %d pending and %v assigned bytes", a.getUnplacedBytes(), a.pendingBytes, p.fleet.CopyBytes)

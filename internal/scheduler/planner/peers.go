@@ -80,6 +80,11 @@ func (q *demandQueues) getBacklogBytes(reason pb.Reason) float64 {
 	return float64(len(q.byReason[reason].demands))*q.fleet.Model.MeanSize + float64(q.fleet.CopyBytes[reason])
 }
 
+// getRepairBytes estimates the size of all known repairs.
+func (q *demandQueues) getRepairBytes() float64 {
+	return q.getBacklogBytes(priority.Repair) + q.getBacklogBytes(priority.LastCopy) + q.tasks.getUnreviewedBytes()
+}
+
 // getUnreviewedBytes estimates the size of the lost copies that are not yet queued.
 func (t *taskTable) getUnreviewedBytes() float64 {
 	return float64(len(t.sweep.lost)) * t.fleet.Model.MeanSize

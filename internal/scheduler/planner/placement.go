@@ -127,7 +127,7 @@ func (d *dispatcher) assign(task *task, reason pb.Reason, accepted *fleet.Offer,
 	}
 	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.Worker), "", 0
 	if reason != priority.Balance && !accepted.IsLocal && !version.IsPart() {
-		d.inflow.byteCount += float64(d.fleet.GetCharge(version))
+		d.inflow.sum += float64(d.fleet.GetCharge(version))
 	}
 	if reason == priority.Repair || reason == priority.Drain {
 		d.changes.earnSpareCredit(version.Size())

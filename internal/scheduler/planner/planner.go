@@ -71,6 +71,7 @@ func New(current *placement.State, now time.Duration) *Planner {
 	}
 	if !current.IsRestoring() {
 		p.scanUnsettledVersions()
+		p.changes.resumeReserve()
 	}
 	return p
 }
@@ -86,7 +87,7 @@ func newComponents(context *planning.Context) *Planner {
 	extras := &hotReplicas{Context: context, fleet: workers, reads: reads, tasks: tasks, changes: changes}
 	destinations := &selector{Context: context, fleet: workers, tasks: tasks, queues: queues, changes: changes}
 	parts := &splitter{Context: context, fleet: workers, tasks: tasks, queues: queues, changes: changes, selector: destinations}
-	inflow := &inflowMeter{startedAt: context.Now, updatedAt: context.Now}
+	inflow := &inflowMeter{decayingSum{updatedAt: context.Now}, context.Now}
 	downloads := &dispatcher{
 		Context: context, fleet: workers, tasks: tasks, queues: queues, changes: changes,
 		hotReplicas: extras, selector: destinations, splitter: parts, inflow: inflow,
@@ -212,6 +213,7 @@ func (p *Planner) Plan(step *Step) {
 	}
 	p.tasks.collectConfirmations()
 	p.fleet.StartStep()
+	p.changes.updateReserve()
 	p.balancer.resumeRelistings()
 	if p.State.IsRestoring() {
 		p.planRecovery(step)

@@ -117,12 +117,12 @@ func (s *splitter) splitIfFaster(task *task, r *request, whole *fleet.Offer) boo
 		// To finish a change sooner than its queues of builds, the end of every queue would have to be split.
 		wholeSeconds -= sumOtherBuildSeconds(whole.Node, version, &s.fleet.Model)
 	}
-	if wholeSeconds < max(minSplitSpeedup*partsSeconds, partsSeconds+minSplitCycles*cycle) || !s.hasSpaceForParts(copyCount*charge) || !s.canDelayRepairs(float64(copyCount)*size) {
+	if wholeSeconds < max(minSplitSpeedup*partsSeconds, partsSeconds+minSplitCycles*cycle) || !s.hasSpaceForParts(copyCount*charge) || !s.canDelayRepairs(task.change, float64(copyCount)*size) {
 		return false
 	}
 	// Spares that had to queue would delay the floors.
-	hasSpares := !task.change.isAppend && b.partBytes+float64(copyCount+1)*size <= max(onePartSeconds, cycle)*b.rate &&
-		s.hasSpaceForParts((copyCount+1)*charge) && s.canDelayRepairs(float64(copyCount+1)*size)
+	hasSpares := !task.change.isAppend() && b.partBytes+float64(copyCount+1)*size <= max(onePartSeconds, cycle)*b.rate &&
+		s.hasSpaceForParts((copyCount+1)*charge) && s.canDelayRepairs(task.change, float64(copyCount+1)*size)
 	if hasSpares {
 		backlogBytes, copyCount = backlogBytes+size, copyCount+1
 	}
@@ -180,9 +180,10 @@ func (s *splitter) splitIfHeld(task *task) bool {
 	return true
 }
 
-// hasSpaceForParts leaves the reservations, which include the whole copies, and the headroom of bulk changes.
+// hasSpaceForParts leaves the reservations, which include the whole copies. Parts may use
+// the headroom, because they are deleted after one retention.
 func (s *splitter) hasSpaceForParts(charge int64) bool {
 	charge += s.splitBudget.plannedCharge
 	freeBytes := min(s.splitBudget.freeBytes, s.fleet.FreeBytes) - s.changes.reservedBytes - charge
-	return charge <= s.changes.getSpareBytes(true) && float64(s.State.PartCharges()+s.splitBudget.previousCharge+charge) <= maxPartSpaceShare*float64(freeBytes)
+	return float64(s.State.PartCharges()+s.splitBudget.previousCharge+charge) <= maxPartSpaceShare*float64(freeBytes)
 }

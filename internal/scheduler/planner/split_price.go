@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
@@ -19,19 +18,12 @@ const (
 	maxRepairSlowdown = 0.03
 )
 
-// correctionLoad is the exponentially decayed sum, as of updatedAt, of the bytes that small corrections need.
-type correctionLoad struct {
-	byteCount float64
-	updatedAt time.Duration
-}
-
 // recordCorrectionLoad adds a change that starts, and reports whether those before it exceed maxCorrectionLoad.
 func (t *changeTracker) recordCorrectionLoad(current *changeTask) (isHigh bool) {
 	load, window := &t.correctionLoad, loadWindowTransfers*t.fleet.Model.TransferSeconds
-	load.byteCount, load.updatedAt = load.byteCount*math.Exp((load.updatedAt-t.Now).Seconds()/window), t.Now
-	isHigh = load.byteCount > maxCorrectionLoad*window*t.fleet.GetTotalRate()
-	if current.reason == priority.SmallChange && !current.isAppend {
-		load.byteCount += current.transferShare * float64(current.footprint)
+	isHigh = load.decayTo(t.Now, window) > maxCorrectionLoad*window*t.fleet.GetTotalRate()
+	if current.reason == priority.SmallChange && !current.isAppend() {
+		load.sum += current.transferShare * float64(current.footprint)
 	}
 	return isHigh
 }
@@ -52,7 +44,7 @@ func (d *repairDebt) addSeconds(seconds float64, now time.Duration) {
 
 // getRepairSeconds returns the time that the whole fleet needs for all known repairs.
 func (s *splitter) getRepairSeconds() float64 {
-	return (s.queues.getBacklogBytes(priority.Repair) + s.queues.getBacklogBytes(priority.LastCopy) + s.tasks.getUnreviewedBytes()) / s.fleet.GetTotalRate()
+	return s.queues.getRepairBytes() / s.fleet.GetTotalRate()
 }
 
 // estimateRepairDelay returns the seconds by which parts of ByteCount bytes delay the known repairs.
@@ -63,7 +55,11 @@ func (s *splitter) estimateRepairDelay(byteCount float64) float64 {
 }
 
 // canDelayRepairs reports whether parts of ByteCount bytes keep the repairs within maxRepairSlowdown.
-func (s *splitter) canDelayRepairs(byteCount float64) bool {
-	delay := s.estimateRepairDelay(byteCount)
-	return delay == 0 || s.repairDebt.getSeconds(s.Now)+delay <= maxRepairSlowdown*(s.Settings.RepairDelay.Seconds()+s.getRepairSeconds())
+// Appends leave half of that to corrections, because the first and the last of a burst would take it all.
+func (s *splitter) canDelayRepairs(current *changeTask, byteCount float64) bool {
+	delay, maxDebt := s.estimateRepairDelay(byteCount), maxRepairSlowdown*(s.Settings.RepairDelay.Seconds()+s.getRepairSeconds())
+	if current.isAppend() {
+		maxDebt /= 2
+	}
+	return delay == 0 || s.repairDebt.getSeconds(s.Now)+delay <= maxDebt
 }

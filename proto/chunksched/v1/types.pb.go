@@ -288,21 +288,24 @@ const (
 	Reason_REASON_BALANCE      Reason = 8
 	// The first copy of a chunk that has no reachable one.
 	Reason_REASON_UNAVAILABLE Reason = 9
+	// A backlog of appends that is much shorter than the repairs, which it precedes.
+	Reason_REASON_APPENDS Reason = 10
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_LAST_COPY",
-		2: "REASON_REPAIR",
-		3: "REASON_CHANGE",
-		4: "REASON_LARGE_CHANGE",
-		5: "REASON_DRAIN",
-		6: "REASON_HOT",
-		7: "REASON_BULK_CHANGE",
-		8: "REASON_BALANCE",
-		9: "REASON_UNAVAILABLE",
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_LAST_COPY",
+		2:  "REASON_REPAIR",
+		3:  "REASON_CHANGE",
+		4:  "REASON_LARGE_CHANGE",
+		5:  "REASON_DRAIN",
+		6:  "REASON_HOT",
+		7:  "REASON_BULK_CHANGE",
+		8:  "REASON_BALANCE",
+		9:  "REASON_UNAVAILABLE",
+		10: "REASON_APPENDS",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":  0,
@@ -315,6 +318,7 @@ var (
 		"REASON_BULK_CHANGE":  7,
 		"REASON_BALANCE":      8,
 		"REASON_UNAVAILABLE":  9,
+		"REASON_APPENDS":      10,
 	}
 )
 
@@ -2829,7 +2833,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x17REPLICA_STATE_CONFIRMED\x10\x03\x12\x18\n" +
 	"\x14REPLICA_STATE_LISTED\x10\x04\x12\x19\n" +
 	"\x15REPLICA_STATE_RETIRED\x10\x05\x12\x1a\n" +
-	"\x16REPLICA_STATE_DROPPING\x10\x06*\xdb\x01\n" +
+	"\x16REPLICA_STATE_DROPPING\x10\x06*\xef\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_LAST_COPY\x10\x01\x12\x11\n" +
@@ -2841,7 +2845,9 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"REASON_HOT\x10\x06\x12\x16\n" +
 	"\x12REASON_BULK_CHANGE\x10\a\x12\x12\n" +
 	"\x0eREASON_BALANCE\x10\b\x12\x16\n" +
-	"\x12REASON_UNAVAILABLE\x10\t*a\n" +
+	"\x12REASON_UNAVAILABLE\x10\t\x12\x12\n" +
+	"\x0eREASON_APPENDS\x10\n" +
+	"*a\n" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x14\n" +

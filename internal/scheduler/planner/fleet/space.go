@@ -7,7 +7,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
-// Shares of the fleet's capacity that changes leave free.
+// Shares of the fleet's capacity that changes leave free, except small corrections.
 const (
 	repairHeadroom = 0.02
 	// correctionHeadroom is left by bulk changes as well.

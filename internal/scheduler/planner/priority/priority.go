@@ -25,7 +25,7 @@ type policy struct {
 }
 
 // Count is the length of an array with a reason as its index.
-const Count = int(Unavailable) + 1
+const Count = int(Appends) + 1
 
 // Policies is explained, with the alternatives that were measured, in journal/finish-time.md
 // and journal/planner-worst-cases.md.
@@ -33,6 +33,7 @@ var Policies = [Count]policy{
 	Unavailable: {DelayWeight: 1, FreeShare: 1},
 	LastCopy:    {DelayWeight: 1, FreeShare: 1},
 	SmallChange: {DelayWeight: 1, FreeShare: 1, SitePrice: 1, MaxQueue: 6},
+	Appends:     {DelayWeight: 0.25, FreeShare: 0.8, SitePrice: 1.5, MaxQueue: 1},
 	Repair:      {DelayWeight: 0.25, FillWeight: 1, FreeShare: 0.3, SitePrice: 4, MaxQueue: 6, PeerTimeout: 1.25},
 	LargeChange: {DelayWeight: 0.25, FreeShare: 0.8, SitePrice: 1.5, MaxQueue: 2},
 	Drain:       {DelayWeight: 0.1, FillWeight: 8, FreeShare: 1, SitePrice: 32, MaxQueue: 6, PeerTimeout: 30},
@@ -42,7 +43,7 @@ var Policies = [Count]policy{
 }
 
 // ServingOrder is the order in which the queues get the free download slots.
-var ServingOrder = []pb.Reason{Unavailable, LastCopy, SmallChange, Repair, LargeChange, Drain, Hot, BulkChange, Balance}
+var ServingOrder = []pb.Reason{Unavailable, LastCopy, SmallChange, Appends, Repair, LargeChange, Drain, Hot, BulkChange, Balance}
 
 // Short names of the reasons; see pb.Reason.
 const (
@@ -51,6 +52,7 @@ const (
 	LastCopy    = pb.Reason_REASON_LAST_COPY
 	Repair      = pb.Reason_REASON_REPAIR
 	SmallChange = pb.Reason_REASON_CHANGE
+	Appends     = pb.Reason_REASON_APPENDS
 	LargeChange = pb.Reason_REASON_LARGE_CHANGE
 	Drain       = pb.Reason_REASON_DRAIN
 	Hot         = pb.Reason_REASON_HOT
@@ -63,3 +65,8 @@ func IsEmergency(reason pb.Reason) bool { return reason == Unavailable || reason
 
 // IsUrgent reports whether a download of this reason preempts repairs.
 func IsUrgent(reason pb.Reason) bool { return nodeprotocol.Precedes(reason, Repair) }
+
+// IsLongChange reports whether the reason is that of a change which occupies much of the fleet.
+func IsLongChange(reason pb.Reason) bool {
+	return reason == Appends || reason == LargeChange || reason == BulkChange
+}
