@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -183,7 +184,9 @@ func (w *worker) buildSpec(limits Limits) *pb.WorkerSpec {
 		QueryCapacity: w.config.QueryCapacity, SoftwareVersion: w.config.SoftwareVersion, Adopts: w.config.AdoptDirectory != "",
 		Site: w.config.Site, UploadLimit: min(cmp.Or(limits.UploadLimit, limits.DownloadBudget), limits.DownloadBudget),
 		FeatureLevel: nodeprotocol.FeatureLevel, BlockSize: w.store.GetBlockSize(), HasEngine: w.config.EngineURL != "",
-		OfferedCapacity: limits.Capacity, MountPointHash: w.config.mountPointHash, Provider: w.config.Provider,
+		OfferedCapacity: limits.Capacity, MountPointHash: w.config.mountPointHash,
+		// Each operator types the name, so its case must not matter.
+		Provider: strings.ToLower(strings.TrimSpace(w.config.Provider)),
 	}
 }
 

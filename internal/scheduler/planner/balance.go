@@ -278,7 +278,7 @@ func (b *balancer) keepsSites(version placement.Version, source, destination *fl
 	return moved.MisplacedCount <= b.fleet.GetSiteSpread(version, holders).MisplacedCount
 }
 
-// isBetterPlacement accepts only a move that keeps the version's operators and sites, and
+// isBetterPlacement accepts only a move that keeps the version's failure domains, and
 // leaves the destination no fuller than the source, so moves end and never reverse. A source
 // above its capacity sheds to any destination with room.
 func (b *balancer) isBetterPlacement(version placement.Version, source, destination *fleet.Node) bool {
@@ -290,7 +290,7 @@ func (b *balancer) isBetterPlacement(version placement.Version, source, destinat
 	}
 	otherOperators := listOperators(removeWorker(listHolders(version), source.Worker))
 	return !slices.Contains(otherOperators, destination.Worker.Operator()) && b.keepsSites(version, source, destination) &&
-		keepsIndependentPath(version, source, destination)
+		keepsIndependentPath(version, source, destination) && (source.IsAboveCapacity() || b.keepsProviders(version, source, destination))
 }
 
 func (b *balancer) canMove(version placement.Version, source, destination *fleet.Node) bool {

@@ -45,37 +45,50 @@ func (s *selector) getPricedDuration(r *request, quoted *fleet.Offer) float64 {
 // candidate. A local build leaves the chunk at the sites at which it is.
 func (s *selector) getPlacementPrice(r *request, candidate *fleet.Node, isLocal bool) float64 {
 	if r.version.IsPart() {
-		return s.fleet.Model.GetPartPrice(candidate) + s.getSitePrice(r, candidate)
+		return s.fleet.Model.GetPartPrice(candidate) + s.getDomainPrice(r, candidate)
 	}
 	price := s.fleet.Model.GetFillPrice(r.reason, candidate, r.age)
 	if isLocal {
 		return price
 	}
-	return price + s.getSitePrice(r, candidate) + s.getSheddingPrice(r, candidate)
+	return price + s.getDomainPrice(r, candidate) + s.getSheddingPrice(r, candidate)
 }
 
 // repeatedSiteShare is the share of policy.SitePrice for a second replica at one site.
 const repeatedSiteShare = 0.25
 
-// getSitePrice returns the seconds that the download waits to avoid the destination's site.
-func (s *selector) getSitePrice(r *request, destination *fleet.Node) float64 {
-	candidate, price := destination.Entry.Site, priority.Policies[r.reason].SitePrice*s.fleet.Model.TransferSeconds
+// getDomainPrice returns the seconds that the download waits to avoid the destination's failure domains.
+func (s *selector) getDomainPrice(r *request, destination *fleet.Node) float64 {
+	price := priority.Policies[r.reason].SitePrice * s.fleet.Model.TransferSeconds
 	if r.version.IsPart() {
 		price *= min(float64(r.version.Size())/max(s.fleet.Model.MeanSize, 1), 1)
 	}
-	switch {
+	share := s.getSiteShare(r, destination)
+	if share > 0 && r.commonProvider != "" && s.fleet.HasSites() {
+		// Sites are the stronger rule, so the wrong site costs more than the wrong provider.
+		share++
+	}
+	if destination.HasProvider(r.commonProvider) {
+		share++
+	}
+	return share * price
+}
+
+// getSiteShare returns the share of policy.SitePrice for the destination's site, relays or cohort.
+func (s *selector) getSiteShare(r *request, destination *fleet.Node) float64 {
+	switch candidate := destination.Entry.Site; {
 	case usesAnyRelay(destination.Worker, r.commonRelays):
-		return (1 + repeatedSiteShare) * price
+		return 1 + repeatedSiteShare
 	case s.repeatsCohort(r, destination):
-		return repeatedSiteShare * price
+		return repeatedSiteShare
 	case slices.Contains(r.spread.Lacking, candidate):
 		return 0
 	case len(r.spread.Lacking) == 0 && !slices.Contains(r.spread.Occupied, candidate):
 		return 0
 	case len(r.spread.Lacking) == 0:
-		return repeatedSiteShare * price
+		return repeatedSiteShare
 	case slices.Contains(r.spread.Occupied, candidate):
-		return (1 + repeatedSiteShare) * price
+		return 1 + repeatedSiteShare
 	}
-	return price
+	return 1
 }

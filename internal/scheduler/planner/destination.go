@@ -61,6 +61,8 @@ type request struct {
 	joiners []placement.Worker
 	// commonRelays carry all of those replicas.
 	commonRelays []*pb.Relay
+	// commonProvider, unless empty, has all of them.
+	commonProvider string
 	// freeSeconds of a transfer cost nothing, because the rest of its queue takes longer.
 	// So slow workers take part in a large job, but not in its end.
 	freeSeconds float64
@@ -78,6 +80,7 @@ func (s *selector) newRequest(task *task, c *replicaSummary, reason pb.Reason) r
 	operators := listOperators(c.holders, c.incoming)
 	r.isExtra = len(operators) >= version.Floor() && !priority.IsEmergency(reason)
 	r.joiners, r.commonRelays = s.listJoiners(&r, c), listCommonRelays(version, c.holders, c.incoming)
+	r.commonProvider = s.fleet.FindCommonProvider(version, c.holders, c.incoming)
 	r.isSpare = s.tasks.needsOnlySpare(task, c)
 	if (!r.isExtra || r.isSpare) && !s.mustJoinRepeatOperator(version, c, operators) {
 		r.excludedOperators = operators

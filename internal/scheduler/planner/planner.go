@@ -20,7 +20,7 @@
 //	splitter       which versions are placed in parts
 //	dispatcher     assigns the downloads of the queues
 //	balancer       moves that even out the fill
-//	siteMover      moves to the right sites
+//	domainMover    moves to the right sites and providers
 //	reviewer       the operations on a version that need no download
 package planner
 
@@ -57,7 +57,7 @@ type Planner struct {
 	splitter    *splitter
 	dispatcher  *dispatcher
 	balancer    *balancer
-	siteMover   *siteMover
+	domainMover *domainMover
 	reviewer    *reviewer
 	// hasUnplacedVersions means that a step has had UnplacedVersions.
 	hasUnplacedVersions bool
@@ -96,15 +96,15 @@ func newComponents(context *planning.Context) *Planner {
 		Context: context, fleet: workers, tasks: tasks, changes: changes,
 		selector: destinations, dispatcher: downloads, inflow: inflow, evaluatedAt: context.Now,
 	}
-	siteMoves := &siteMover{Context: context, fleet: workers, tasks: tasks, changes: changes, selector: destinations, balancer: moves}
+	domainMoves := &domainMover{Context: context, fleet: workers, tasks: tasks, changes: changes, selector: destinations, balancer: moves}
 	reviews := &reviewer{
 		Context: context, fleet: workers, tasks: tasks, queues: queues, changes: changes,
-		selector: destinations, splitter: parts, balancer: moves, siteMover: siteMoves,
+		selector: destinations, splitter: parts, balancer: moves, domainMover: domainMoves,
 	}
-	tasks.fleet, tasks.isSmallChange, changes.extras, extras.reviewSites = workers, changes.hasSmallPriority, extras, siteMoves.addCandidate
+	tasks.fleet, tasks.isSmallChange, changes.extras, extras.reviewSites = workers, changes.hasSmallPriority, extras, domainMoves.addCandidate
 	return &Planner{
 		Context: context, fleet: workers, reads: reads, tasks: tasks, changes: changes, hotReplicas: extras,
-		splitter: parts, dispatcher: downloads, balancer: moves, siteMover: siteMoves, reviewer: reviews,
+		splitter: parts, dispatcher: downloads, balancer: moves, domainMover: domainMoves, reviewer: reviews,
 	}
 }
 
@@ -232,7 +232,7 @@ func (p *Planner) Plan(step *Step) {
 		p.balancer.balanceFill()
 	}
 	if p.balancer.canRebalance() {
-		p.siteMover.moveBetweenSites()
+		p.domainMover.moveBetweenDomains()
 	}
 }
 

@@ -16,14 +16,14 @@ import (
 // reviewer compares the replicas of each marked version with its target.
 type reviewer struct {
 	*planning.Context
-	fleet     *fleet.Fleet
-	tasks     *taskTable
-	queues    *demandQueues
-	changes   *changeTracker
-	selector  *selector
-	splitter  *splitter
-	balancer  *balancer
-	siteMover *siteMover
+	fleet       *fleet.Fleet
+	tasks       *taskTable
+	queues      *demandQueues
+	changes     *changeTracker
+	selector    *selector
+	splitter    *splitter
+	balancer    *balancer
+	domainMover *domainMover
 }
 
 // review emits every operation that a version needs and that takes no download,
@@ -108,8 +108,9 @@ func (v *reviewer) finishTask(task *task) {
 		return
 	}
 	v.tasks.setMoveSource(task, nil)
-	if v.fleet.HasSites() && task.version.Phase() == catalog.Visible && !task.isBelowFloor && !task.version.IsPart() {
-		v.siteMover.addCandidate(task.version)
+	hasDomains := v.fleet.HasSites() || v.fleet.HasProviders()
+	if hasDomains && task.version.Phase() == catalog.Visible && !task.isBelowFloor && !task.version.IsPart() {
+		v.domainMover.addCandidate(task.version)
 	}
 	if !task.isBelowFloor {
 		delete(v.tasks.byVersion, task.version)
@@ -202,7 +203,8 @@ func (v *reviewer) selectSurplusReplica(task *task, c *replicaSummary) placement
 // getSurplusScore orders replicas lexicographically. The highest is retired first.
 func (v *reviewer) getSurplusScore(task *task, c *replicaSummary, worker placement.Worker) []float64 {
 	current := v.fleet.GetNode(worker)
-	spread := v.fleet.GetSiteSpread(task.version, removeWorker(c.holders, worker))
+	others := removeWorker(c.holders, worker)
+	spread := v.fleet.GetSiteSpread(task.version, others)
 	toScore := func(applies bool) float64 {
 		if applies {
 			return 1
@@ -211,7 +213,8 @@ func (v *reviewer) getSurplusScore(task *task, c *replicaSummary, worker placeme
 	}
 	return []float64{
 		toScore(current.IsLost()), toScore(worker.IsDraining()), toScore(!worker.IsEligible()),
-		-float64(spread.MisplacedCount), toScore(current == task.moveSource), float64(len(spread.Occupied)), current.Entry.Fill,
+		-float64(spread.MisplacedCount), toScore(v.fleet.FindCommonProvider(task.version, others) == ""),
+		toScore(current == task.moveSource), float64(len(spread.Occupied)), current.Entry.Fill,
 	}
 }
 

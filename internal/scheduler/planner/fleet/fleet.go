@@ -47,6 +47,7 @@ type Fleet struct {
 	// Available holds the destinations that are about to idle, by fill.
 	Available  NodeIndex
 	Sites      siteTable
+	Providers  providerTable
 	Operators  operatorTable
 	BlockSizes blockSizes
 
@@ -89,7 +90,7 @@ type Fleet struct {
 type IndexEntry struct {
 	isMember, isUsable, IsDestination, IsAvailable bool
 	Site                                           *Site
-	operator                                       string
+	operator, Provider                             string
 	blockSize                                      uint32
 	Fill, Budget, queryCapacity                    float64
 	Capacity, ActiveBytes, FreeBytes               int64
@@ -103,6 +104,7 @@ func New(context *planning.Context, events Listener) *Fleet {
 		originStalls: originStalls{hostDeadlines: map[string]time.Duration{}, hostSuccesses: map[string]time.Duration{}},
 		Nodes:        map[placement.Worker]*Node{}, Overdue: map[placement.Worker]bool{}, Model: CostModel{fillStep: 1, CycleSeconds: 1},
 		Members: newNodeIndex(), Usable: newNodeIndex(), Available: newNodeIndex(), Sites: newSiteTable(), Operators: newOperatorTable(),
+		Providers:  providerTable{memberCounts: map[string]int{}},
 		BlockSizes: blockSizes{memberCounts: map[uint32]int64{}, Typical: &pb.WorkerSpec{}},
 	}
 	for worker := range f.State.Workers() {
@@ -204,6 +206,7 @@ func (f *Fleet) buildEntry(current *Node) IndexEntry {
 		originRate:    f.Model.getOriginRate(current, 0),
 		Site:          f.Sites.getSite(worker.Spec().GetSite()),
 		operator:      worker.Operator(),
+		Provider:      worker.Spec().GetProvider(),
 		blockSize:     worker.Spec().GetBlockSize(),
 		Budget:        worker.Spec().GetDownloadBudget(),
 		queryCapacity: worker.Spec().GetQueryCapacity(),
@@ -247,6 +250,7 @@ func (f *Fleet) reindex(current *Node) {
 	f.Available.updateNode(current, before.IsAvailable, before.Fill, after.IsAvailable, after.Fill)
 	f.Operators.updateNode(&before, &after)
 	f.Sites.updateNode(&before, &after)
+	f.Providers.updateNode(&before, &after)
 	f.accumulate(&before, -1)
 	f.accumulate(&after, +1)
 }

@@ -21,10 +21,10 @@ const (
 	maxSiteVisitsPerStep = 10_000
 )
 
-// siteMover finds the chunks whose replicas are at the wrong sites, as after a fleet
-// gets labels or a lost site returns, and moves them at the lowest priority. It scans
+// domainMover finds the chunks whose replicas are at the wrong sites or at one provider, as after
+// a fleet gets labels or a lost site returns, and moves them at the lowest priority. It scans
 // the replicas until one whole scan finds none.
-type siteMover struct {
+type domainMover struct {
 	*planning.Context
 	fleet    *fleet.Fleet
 	tasks    *taskTable
@@ -40,13 +40,13 @@ type siteMover struct {
 	nextIndex int
 	// hasMisplaced means that another scan must follow.
 	hasMisplaced bool
-	// ChangeCount is that of the site table at the start of the scan.
+	// changeCount sums those of the sites and the providers at the start of the scan.
 	changeCount uint64
 	nextRunAt   time.Duration
 }
 
 // addCandidate leaves the version to a scan if too many wait, as while moves are paused.
-func (m *siteMover) addCandidate(version placement.Version) {
+func (m *domainMover) addCandidate(version placement.Version) {
 	const maxCandidates = 1 << 16
 	if m.candidates.Len() >= maxCandidates {
 		m.hasMisplaced = true
@@ -55,14 +55,15 @@ func (m *siteMover) addCandidate(version placement.Version) {
 	m.candidates.Set(version.ID(), version)
 }
 
-func (m *siteMover) moveBetweenSites() {
+func (m *domainMover) moveBetweenDomains() {
 	f := m.fleet
-	if !f.HasSites() || m.Now < m.nextRunAt {
+	if !f.HasSites() && !f.HasProviders() || m.Now < m.nextRunAt {
 		return
 	}
 	m.nextRunAt = m.Now + m.Settings.Cycle/2
-	if len(m.unscanned) == 0 && (m.hasMisplaced || m.changeCount != f.Sites.ChangeCount) {
-		m.unscanned, m.hasMisplaced, m.changeCount = f.Members.Items(), false, f.Sites.ChangeCount
+	changeCount := f.Sites.ChangeCount + f.Providers.ChangeCount
+	if len(m.unscanned) == 0 && (m.hasMisplaced || m.changeCount != changeCount) {
+		m.unscanned, m.hasMisplaced, m.changeCount = f.Members.Items(), false, changeCount
 	}
 	m.VisitsLeft = min(m.VisitsLeft, maxSiteVisitsPerStep)
 	for range max(minSiteChecksPerStep, f.Members.Len()/4) {
@@ -73,12 +74,17 @@ func (m *siteMover) moveBetweenSites() {
 		if version.IsZero() {
 			return
 		}
-		m.improveSites(version)
+		if version.Phase() != catalog.Visible || version.IsPart() {
+			continue
+		}
+		if holders := listHolders(version); !m.improveSites(version, holders) {
+			m.improveProviders(version, holders)
+		}
 	}
 }
 
 // popVersion returns zero at the end of a scan.
-func (m *siteMover) popVersion() placement.Version {
+func (m *domainMover) popVersion() placement.Version {
 	if _, version, found := m.candidates.PopMin(); found {
 		return version
 	}
@@ -93,26 +99,30 @@ func (m *siteMover) popVersion() placement.Version {
 	return placement.Version{}
 }
 
-// improveSites starts a move of one misplaced replica of the version, if a worker is idle.
-func (m *siteMover) improveSites(version placement.Version) {
-	if version.Phase() != catalog.Visible || version.IsPart() {
-		return
-	}
-	holders := listHolders(version)
-	spread := m.fleet.GetSiteSpread(version, holders)
-	if spread.MisplacedCount == 0 {
-		return
-	}
+// recordMisplaced requests another scan, and reports whether a move of the version can start.
+func (m *domainMover) recordMisplaced(version placement.Version) bool {
 	m.hasMisplaced = true
-	if m.tasks.byVersion[version] != nil || m.changes.getSpareBytes(true) < version.Size() {
-		return
-	}
-	source := m.selectMisplacedHolder(version, holders)
-	others := removeWorker(holders, source.Worker)
+	return m.tasks.byVersion[version] == nil && m.changes.getSpareBytes(true) >= version.Size()
+}
+
+// newMoveRequest describes a replica that joins those of the workers others.
+func (m *domainMover) newMoveRequest(version placement.Version, others []placement.Worker) request {
 	r := request{version: version, reason: priority.Balance}
 	if operators := listOperators(others); len(operators) < version.Floor() {
 		r.excludedOperators = operators
 	}
+	return r
+}
+
+// improveSites starts a move of one misplaced replica of the version, if a worker is idle, and reports whether it has.
+func (m *domainMover) improveSites(version placement.Version, holders []placement.Worker) bool {
+	spread := m.fleet.GetSiteSpread(version, holders)
+	if spread.MisplacedCount == 0 || !m.recordMisplaced(version) {
+		return false
+	}
+	source := m.selectMisplacedHolder(version, holders)
+	others := removeWorker(holders, source.Worker)
+	r := m.newMoveRequest(version, others)
 	var destination *fleet.Node
 	for _, current := range m.fleet.Pools {
 		if !slices.Contains(spread.Lacking, current.Site) && slices.Contains(spread.Occupied, current.Site) {
@@ -130,13 +140,11 @@ func (m *siteMover) improveSites(version placement.Version) {
 			destination = candidate
 		}
 	}
-	if destination != nil {
-		m.balancer.startMove(version, source, destination)
-	}
+	return destination != nil && m.balancer.startMove(version, source, destination)
 }
 
 // selectMisplacedHolder returns the holder without which the others are best placed, and the fullest of those.
-func (m *siteMover) selectMisplacedHolder(version placement.Version, holders []placement.Worker) (selected *fleet.Node) {
+func (m *domainMover) selectMisplacedHolder(version placement.Version, holders []placement.Worker) (selected *fleet.Node) {
 	lowestCount := 0
 	for _, worker := range holders {
 		current := m.fleet.GetNode(worker)
