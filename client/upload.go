@@ -194,14 +194,17 @@ func (c *Client) uploadObject(ctx context.Context, request *pb.CreateUploadReque
 			content = gatedContent{groupContext, content, request.Size, confirmed}
 		}
 	}
-	for index, part := range upload.Parts {
+	parts := renewableParts{client: c, request: request, upload: upload, parts: upload.Parts}
+	for index := range upload.Parts {
 		group.Go(func() error {
-			return c.retryOrigin(groupContext, part.PutUrl, func(ctx context.Context, recordProgress func()) (err error) {
-				etags[index], err = c.uploadPart(ctx, part, content, func(sentBytes int64) {
-					recordProgress()
-					progress.setPartBytes(index, sentBytes)
+			return parts.sendPart(groupContext, index, func(part *pb.UploadPart) error {
+				return c.retryOrigin(groupContext, part.PutUrl, func(ctx context.Context, recordProgress func()) (err error) {
+					etags[index], err = c.uploadPart(ctx, part, content, func(sentBytes int64) {
+						recordProgress()
+						progress.setPartBytes(index, sentBytes)
+					})
+					return err
 				})
-				return err
 			})
 		})
 	}
@@ -298,7 +301,9 @@ func (c *Client) sendToOrigin(request *http.Request) (*http.Response, error) {
 	switch {
 	case isTransientStatus(response.StatusCode) || code == origin.CodeRequestTimeout:
 		err = transientError{error: err}
-	case origin.IsWriteConflict(response.StatusCode) || origin.IsSignatureError(code, detail) || origin.IsChecksumMismatch(code) || code == "NoSuchUpload":
+	case origin.IsSignatureError(code, detail):
+		err = expiredURLError{err}
+	case origin.IsWriteConflict(response.StatusCode) || origin.IsChecksumMismatch(code) || code == "NoSuchUpload":
 		err = obsoleteUploadError{err}
 	case response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusGone:
 		err = missingObjectError{err}

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +13,20 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/dashboard"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
+
+// accessCheckTimeout is how long the command waits for a leader before it prints the URL.
+const accessCheckTimeout = 3 * time.Second
+
+// checkDashboardAccess reports wrong credentials or addresses in the terminal. A missing leader is left to the page.
+func checkDashboardAccess(call invocation) error {
+	ctx, cancel := context.WithTimeout(call.Context(), accessCheckTimeout)
+	defer cancel()
+	_, err := call.client.GetStatus(ctx)
+	if err != nil && (ctx.Err() != nil || errors.Is(err, client.ErrUnavailable)) {
+		_, err = call.client.ListSchedulers(call.Context())
+	}
+	return err
+}
 
 func newDashboardCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -24,8 +41,7 @@ command ends. From another machine, forward the port with SSH.`,
 	// CHUNKSCHED_LISTEN, which may be set for a node, would also set a flag --listen.
 	port := command.Flags().Uint16("port", 0, "`PORT` on 127.0.0.1 to listen on (default: a free one)")
 	return bindClientCommand(command, func(call invocation) error {
-		// This reports wrong credentials here, and not in the browser.
-		if _, err := call.client.GetStatus(call.Context()); err != nil {
+		if err := checkDashboardAccess(call); err != nil {
 			return err
 		}
 		config, err := loadClientConfig(command)
@@ -43,6 +59,7 @@ command ends. From another machine, forward the port with SSH.`,
 		if err != nil {
 			return err
 		}
+		proxy.ListSchedulers = call.client.ListSchedulers
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", *port))
 		if err != nil {
 			return err

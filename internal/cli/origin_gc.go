@@ -32,7 +32,7 @@ Another cluster refuses to import this one's uploads without --force. A restored
 	isForced := command.Flags().Bool("force", false, "include the uploads of the backup that filled this cluster; no other cluster may still use them")
 	return bindClientCommand(command, func(call invocation) error {
 		var objects []*pb.OriginObject
-		var totalSize int64
+		var totalSize, noncurrentBytes int64
 		var inheritedCount int
 		var failure error
 		for page, err := range call.client.CollectOriginPages(call.Context(), minAge, *isDryRun, *isForced) {
@@ -40,11 +40,15 @@ Another cluster refuses to import this one's uploads without --force. A restored
 				return err
 			}
 			inheritedCount += int(page.GetInheritedCount())
+			noncurrentBytes += page.GetNoncurrentBytes()
 			for _, object := range page.GetObjects() {
 				objects, totalSize = append(objects, object), totalSize+object.GetSize()
 			}
 		}
-		result := map[string]any{"objects": convertMessages(objects), "bytes": totalSize, "dry_run": *isDryRun, "inherited_count": inheritedCount}
+		result := map[string]any{
+			"objects": convertMessages(objects), "bytes": totalSize, "noncurrent_bytes": noncurrentBytes,
+			"dry_run": *isDryRun, "inherited_count": inheritedCount,
+		}
 		return errors.Join(failure, call.print(result, func(output table) {
 			for _, object := range objects {
 				output.addRow(units.FormatSize(object.GetSize()), object.GetUrl())
@@ -54,6 +58,10 @@ Another cluster refuses to import this one's uploads without --force. A restored
 				outcome = "dry run: would delete"
 			}
 			output.addLine("%s %s (%s)", outcome, formatCount(len(objects), "object"), units.FormatSize(totalSize))
+			if noncurrentBytes > 0 {
+				output.addLine("the bucket has versioning, so it keeps %s as noncurrent versions: only a lifecycle rule with "+
+					"NoncurrentVersionExpiration and ExpiredObjectDeleteMarker frees them", units.FormatSize(noncurrentBytes))
+			}
 			if inheritedCount > 0 {
 				output.addLine("kept %s of a backup; --force includes them, once the backup's source cluster is gone", formatCount(inheritedCount, "object"))
 			}

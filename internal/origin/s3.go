@@ -168,6 +168,14 @@ func (b *s3Backend) deleteObject(ctx context.Context, object location) error {
 	return b.classifyError(err)
 }
 
+// hasVersionID needs no permission beyond s3:GetObject, unlike a query of the bucket's versioning.
+func (b *s3Backend) hasVersionID(ctx context.Context, object location) bool {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	info, _ := b.core.StatObject(ctx, object.host, object.key, minio.StatObjectOptions{}) // A failure gives no ID.
+	return info.VersionID != ""
+}
+
 // probeWrites returns errReadOnly if S3 denies this scheduler s3:PutObject, which the
 // presigning of an upload would not show. It stores no object.
 func (b *s3Backend) probeWrites(ctx context.Context, object location) error {
@@ -199,7 +207,7 @@ func (b *s3Backend) probeWrites(ctx context.Context, object location) error {
 func (b *s3Backend) createUpload(ctx context.Context, object location, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
 	size := request.Size
 	if size > b.partSize {
-		return b.createMultipartUpload(ctx, object, size, request.PartMd5)
+		return b.createMultipartUpload(ctx, object, request)
 	}
 	// The signature covers the condition, so the URL cannot replace the object, and the
 	// checksum, so a service that verifies it stores no other bytes.
@@ -214,16 +222,19 @@ func (b *s3Backend) createUpload(ctx context.Context, object location, request *
 	return &pb.CreateUploadResponse{Parts: []*pb.UploadPart{part}}, err
 }
 
-func (b *s3Backend) createMultipartUpload(ctx context.Context, object location, size int64, partDigests [][]byte) (*pb.CreateUploadResponse, error) {
+// createMultipartUpload only presigns the parts if the request has an UploadId.
+func (b *s3Backend) createMultipartUpload(ctx context.Context, object location, request *pb.CreateUploadRequest) (_ *pb.CreateUploadResponse, err error) {
+	size, partDigests, uploadID := request.Size, request.PartMd5, request.UploadId
 	partSize := max(b.partSize, (size+maxPartCount-1)/maxPartCount)
 	if partCount := (size + partSize - 1) / partSize; len(partDigests) > 0 && int64(len(partDigests)) != partCount {
 		return nil, newObjectError("part_md5 has %d elements, expected none or %d", len(partDigests), partCount)
 	}
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	uploadID, err := b.core.NewMultipartUpload(ctx, object.host, object.key, minio.PutObjectOptions{})
-	if err != nil {
-		return nil, b.classifyError(err)
+	if uploadID == "" {
+		if uploadID, err = b.core.NewMultipartUpload(ctx, object.host, object.key, minio.PutObjectOptions{}); err != nil {
+			return nil, b.classifyError(err)
+		}
 	}
 	response := &pb.CreateUploadResponse{UploadId: uploadID}
 	for offset := int64(0); offset < size; offset += partSize {

@@ -36,6 +36,18 @@ func TestS3(t *testing.T) {
 		return readRange(t, client, resolved, selected)
 	}
 
+	t.Run("versioning", func(t *testing.T) {
+		require.NoError(t, s3.MakeBucket(t.Context(), "versioned", minio.MakeBucketOptions{}))
+		require.NoError(t, s3.EnableVersioning(t.Context(), "versioned"))
+		both, err := origin.NewSet(origin.SetConfig{URLs: []string{"s3://archive", "s3://versioned"}, S3: config})
+		require.NoError(t, err)
+		for _, bucket := range []string{"archive", "versioned"} {
+			_, err := s3.PutObject(t.Context(), bucket, "object", strings.NewReader("x"), 1, minio.PutObjectOptions{})
+			require.NoError(t, err)
+			assert.Equal(t, bucket == "versioned", both.IsVersioned(t.Context(), "s3://"+bucket+"/object"))
+		}
+	})
+
 	for size, partCount := range map[int64]int{0: 1, 1000: 1, 5 << 20: 1, 11 << 20: 3} {
 		t.Run("upload of "+strconv.FormatInt(size, 10)+" bytes", func(t *testing.T) {
 			content := generateContent(size)

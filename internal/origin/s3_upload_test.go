@@ -17,13 +17,15 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// newEmptyBuckets has the buckets archive, readonly and conflicting, in which no upload can be completed.
+// newEmptyBuckets has the buckets archive, readonly, unconditional and conflicting, in which no upload can be completed.
 func newEmptyBuckets(t *testing.T, urls ...string) *origin.Set {
-	probeObject := &mockProbeObject{}
+	probeObject, unconditionalObject := &mockProbeObject{}, &mockProbeObject{ignoresCondition: true}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch query := request.URL.Query(); {
 		case strings.HasPrefix(request.URL.Path, "/readonly/"):
 			http.Error(writer, formatS3Error("AccessDenied", "Access Denied"), http.StatusForbidden)
+		case isArchiveRequest(request) && strings.HasPrefix(request.URL.Path, "/unconditional/"):
+			unconditionalObject.ServeHTTP(writer, request)
 		case isArchiveRequest(request):
 			probeObject.ServeHTTP(writer, request)
 		case query.Has("uploads"):
@@ -60,6 +62,21 @@ func TestUploadSkipsABucketThatDeniesWrites(t *testing.T) {
 	assert.NoError(t, completeTwoPartUpload(t, newEmptyBuckets(t, "s3://readonly", "s3://archive", "s3://conflicting")))
 	_, err := createTwoPartUpload(t, newEmptyBuckets(t, "s3://readonly"))
 	assert.ErrorContains(t, err, "AccessDenied")
+}
+
+func TestUploadSkipsABucketWithoutConditionalWrites(t *testing.T) {
+	upload, err := createTwoPartUpload(t, newEmptyBuckets(t, "s3://unconditional", "s3://archive"))
+	require.NoError(t, err)
+	assert.Contains(t, upload.Url, "s3://archive/")
+}
+
+func TestUploadIDRenewsTheURLsOfThatUpload(t *testing.T) {
+	request := &pb.CreateUploadRequest{Dataset: "blocks", Sha256: getDigest(nil), Size: 70 << 20, UploadId: "origin-1:earlier"}
+	upload, err := newEmptyBuckets(t, "s3://readonly", "s3://archive").CreateUpload(t.Context(), request, keepContentURL)
+	require.NoError(t, err)
+	assert.Equal(t, request.UploadId, upload.UploadId)
+	require.Len(t, upload.Parts, 2)
+	assert.Contains(t, upload.Parts[1].PutUrl, "uploadId=earlier")
 }
 
 func TestConflictAtCompletionRequestsANewUpload(t *testing.T) {

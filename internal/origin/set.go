@@ -40,6 +40,8 @@ type configuredOrigin struct {
 type Set struct {
 	origins []configuredOrigin
 	config  SetConfig
+	// outage is the result of DescribeOutage, or nil.
+	outage atomic.Pointer[string]
 }
 
 // SetConfig describes a Set.

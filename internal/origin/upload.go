@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -82,7 +83,9 @@ func (s *Set) createAtFirstWritable(ctx context.Context, key string, request *pb
 		response := &pb.CreateUploadResponse{}
 		switch {
 		case !target.exists:
-			response, err = origin.backend.createUpload(ctx, object, request)
+			forOrigin := proto.CloneOf(request)
+			forOrigin.UploadId = strings.TrimPrefix(request.UploadId, s.getUploadIDPrefix(index))
+			response, err = origin.backend.createUpload(ctx, object, forOrigin)
 		case target.size != request.Size:
 			return nil, errWrongSize
 		default:
@@ -196,6 +199,16 @@ func (s *Set) DeleteObject(ctx context.Context, objectURL string) error {
 		return convertError(object, err)
 	}
 	return nil
+}
+
+// IsVersioned reports whether an object lies in a bucket with versioning, where DeleteObject frees no space.
+func (s *Set) IsVersioned(ctx context.Context, objectURL string) bool {
+	backend, object, _ := s.findOrigin(objectURL) // The backend is nil after an error.
+	if moved, isMoved := backend.(movedBackend); isMoved {
+		backend, object = moved.current.backend, moved.relocate(object)
+	}
+	s3, isS3 := backend.(*s3Backend)
+	return isS3 && s3.hasVersionID(ctx, object)
 }
 
 // ProbeUploads makes the first requests of an upload, and stores no chunk.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -62,6 +63,23 @@ func (s *apiService) deleteObjects(ctx context.Context, objects []*pb.OriginObje
 		}
 	}
 	return deleted, failure
+}
+
+// findVersionedObjects returns a function that sums the sizes of those among its arguments.
+func (s *apiService) findVersionedObjects(ctx context.Context, objects []*pb.OriginObject) func([]*pb.OriginObject) int64 {
+	var isVersioned sync.Map
+	requestEach(objects, func(object *pb.OriginObject) error {
+		isVersioned.Store(object.GetUrl(), s.origins.IsVersioned(ctx, object.GetUrl()))
+		return nil
+	})
+	return func(deleted []*pb.OriginObject) (byteCount int64) {
+		for _, object := range deleted {
+			if value, _ := isVersioned.Load(object.GetUrl()); value == true {
+				byteCount += object.GetSize()
+			}
+		}
+		return byteCount
+	}
 }
 
 // checkForeignUploads refuses another cluster's upload as the durable copy of a new chunk. That
@@ -123,8 +141,10 @@ func (s *apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigi
 		return nil, err
 	}
 	isUnstored := s.findUnstoredObjects(unsubmitted)
+	sumVersionedBytes := s.findVersionedObjects(ctx, response.Objects)
 	if request.GetDryRun() {
 		response.Objects = slices.DeleteFunc(response.Objects, isUnstored)
+		response.NoncurrentBytes = sumVersionedBytes(response.Objects)
 		return response, nil
 	}
 	collection := &pb.CollectUploads{Urls: listObjectURLs(response.GetObjects()), OlderThanNanoseconds: int64(minAge)}
@@ -143,6 +163,7 @@ func (s *apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigi
 		response.NextCursor += "\n" + refusal
 	}
 	response.Objects = slices.DeleteFunc(deleted, isUnstored)
+	response.NoncurrentBytes = sumVersionedBytes(response.Objects)
 	return response, cmp.Or(failure, err)
 }
 

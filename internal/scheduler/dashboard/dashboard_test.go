@@ -62,7 +62,7 @@ func TestOverviewSummarizesTheFleet(t *testing.T) {
 	source := generateFleet(0)
 	slow, lagging, dead := newWorker("slow", "a", 0.1), newWorker("late", "a", 0.95), newWorker("lost", "b", 1)
 	slow.DownloadCount, slow.DownloadRate = 1, new(workerBudget/4)
-	lagging.Lagging, lagging.Applied = true, snapshotNumber-1200
+	lagging.Lagging, lagging.Applied, lagging.LagSeconds = true, snapshotNumber-1200, 42
 	dead.Status.Liveness, dead.Lagging, dead.DownloadCount = pb.Liveness_LIVENESS_DEAD, true, 1
 	source.nodes.Workers = []*pb.WorkerInfo{slow, lagging, dead}
 	source.status.Paused, source.status.UnavailableChunks = []string{"deletions"}, 2
@@ -73,7 +73,7 @@ func TestOverviewSummarizesTheFleet(t *testing.T) {
 	assert.Equal(t, "lost (b): dead, 100% of 200 GB", grid.FindAll(".dead")[0].GetText())
 	assert.Contains(t, page.FindAll(".legend")[0].GetText(), "1 healthy 1 lagging 1 dead")
 	assert.Contains(t, page.FindAll(".histogram")[0].GetText(), "10% to 15%: 1 95% to 100%: 1 ")
-	assert.Equal(t, "Laggards 2 of 2 Node Commits behind late 1,200 edge-114 gateway 9", page.FindAll("#laggards")[0].GetText())
+	assert.Equal(t, "Laggards 2 of 2 Node Behind by late 42s edge-114 gateway 9s", page.FindAll("#laggards")[0].GetText())
 	assert.Regexp(t, "1[23]% in use 1[23] GB/h of 100 GB/h; downloading workers: 1 .* slow 1[23] GB/h 25%$", page.FindAll("#budget")[0].GetText())
 	assert.Contains(t, page.FindAll("#changes")[0].GetText(), "90034 traces bulk addition 1,412/2,000 1.0 TB 2027-01-09T13:06:40Z chunk 9120000:9121000: queued for download")
 	for _, expected := range []string{"Paused: deletions.", "connected worker: 2.", "Watermark age 1.8s watermark 481514", "scheduler-2 leader"} {
@@ -175,7 +175,7 @@ func TestUsagePageListsTheWorkersOfAnOperator(t *testing.T) {
 	assert.Regexp(t, `op001-03 \d+ TB-hours 720.0h 3 TB`, page.GetText())
 }
 
-var markupPaths = []string{"", "workers?site=" + neturl.QueryEscape(markup), "gateways", "changes", "usage", "usage?operator=" + neturl.QueryEscape(markup), "chunk?key=1"}
+var markupPaths = []string{"", "workers?site=" + neturl.QueryEscape(markup), "gateways", "changes", "change?id=7", "usage", "usage?operator=" + neturl.QueryEscape(markup), "chunk?key=1"}
 
 func assertMarkupIsText(t *testing.T, page pagetest.Element) {
 	t.Helper()

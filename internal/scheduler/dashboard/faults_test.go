@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -60,4 +61,23 @@ func TestWorkersAreShownAsDrainedOrRevoked(t *testing.T) {
 	revoked.Status.Liveness, revoked.Revoked = pb.Liveness_LIVENESS_DEAD, true
 	source.nodes.Workers = []*pb.WorkerInfo{drained, draining, revoked}
 	assert.Equal(t, "1 draining 1 drained 1 revoked", fetchPage(t, startDashboard(t, source), http.StatusOK).FindAll(".legend")[0].GetText())
+}
+
+func TestOverviewNamesSilentWorkersUntilTheirReplicasAreReplaced(t *testing.T) {
+	source := generateFleet(0)
+	suspect, replaced := newWorker("suspect", "a", 0.5), newWorker("replaced", "b", 0)
+	suspect.Status.Liveness, suspect.ListedBytes, replaced.Status.Liveness = pb.Liveness_LIVENESS_SUSPECT, 1, pb.Liveness_LIVENESS_DEAD
+	source.nodes.Workers = []*pb.WorkerInfo{suspect, replaced}
+	banner := fetchPage(t, startDashboard(t, source), http.StatusOK).FindAll("#silent-workers")[0]
+	assert.Equal(t, "Silent workers with replicas (1): suspect . Repair of 4,871 chunks", banner.GetText())
+	assert.Equal(t, "#repairs", banner.FindAll("a")[1].GetAttribute("href"))
+}
+
+func TestEveryPageHasItsTimeAndRefreshesUnlessItHasAForm(t *testing.T) {
+	url := startDashboard(t, generateFleet(4))
+	for _, path := range []string{"", "workers", "gateways", "usage", "changes", "change?id=90210", "chunk"} {
+		_, body := sendRequest(t, http.MethodGet, url+path)
+		assert.Regexp(t, `as of \d\d:\d\d:\d\d UTC`, body, path)
+		assert.NotEqual(t, strings.Contains(body, "<form"), strings.Contains(body, `http-equiv="refresh"`), path)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"html/template"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,6 +41,7 @@ type Source interface {
 	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
 	GetUsage(context.Context, *pb.GetUsageRequest) (*pb.GetUsageResponse, error)
 	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
+	GetChange(context.Context, *pb.GetChangeRequest) (*pb.GetChangeResponse, error)
 	ListDatasets(context.Context, *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error)
 	ListChunks(context.Context, *pb.ListChunksRequest) (*pb.ListChunksResponse, error)
 	ExplainChunk(context.Context, *pb.ExplainChunkRequest) (*pb.ExplainChunkResponse, error)
@@ -62,6 +64,13 @@ type page struct {
 	Status *pb.GetStatusResponse
 	// Outage is set if the page failed because no leader works.
 	Outage *pb.ListSchedulersResponse
+	// Time is when the page was rendered, in UTC.
+	Time time.Time
+}
+
+// HasForm reports whether a refresh could discard the user's input.
+func (p page) HasForm() bool {
+	return p.Content != nil && slices.Contains([]string{"workers", "chunk", "usage"}, p.Name)
 }
 
 // maxDiskUse is the threshold of the alert ChunkschedDiskFull.
@@ -90,6 +99,7 @@ var pageRoutes = map[string]struct {
 	"gateways": {"gateways", loadGateways},
 	"usage":    {"usage", loadUsage},
 	"changes":  {"changes", loadChanges},
+	"change":   {"change", loadChange},
 	"chunk":    {"chunk", loadChunk},
 }
 
@@ -109,7 +119,9 @@ func NewHandler(source Source) http.Handler {
 				current.Status = status
 			}
 			if getHTTPStatus(err) == http.StatusServiceUnavailable {
-				current.Outage = diagnoseOutage(request.Context(), source)
+				current.Outage = diagnoseOutage(request.Context(), func(ctx context.Context) (*pb.ListSchedulersResponse, error) {
+					return source.ListSchedulers(ctx, &pb.ListSchedulersRequest{})
+				})
 			}
 			writePage(writer, current, err)
 		})
@@ -144,11 +156,14 @@ func addSecurityHeaders(next http.Handler) http.Handler {
 	})
 }
 
+// ListSchedulersFunc makes the call ListSchedulers, which needs neither a leader nor a ready scheduler.
+type ListSchedulersFunc func(context.Context) (*pb.ListSchedulersResponse, error)
+
 // diagnoseOutage returns nil unless the scheduler finds a cause.
-func diagnoseOutage(ctx context.Context, source Source) *pb.ListSchedulersResponse {
+func diagnoseOutage(ctx context.Context, listSchedulers ListSchedulersFunc) *pb.ListSchedulersResponse {
 	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
 	defer cancel()
-	outage, err := source.ListSchedulers(ctx, &pb.ListSchedulersRequest{})
+	outage, err := listSchedulers(ctx)
 	if err != nil || outage.GetCause() == "" {
 		return nil
 	}
@@ -181,7 +196,7 @@ func describeFailure(failure error) string {
 }
 
 func writePage(writer http.ResponseWriter, current page, failure error) {
-	current.Error = describeFailure(failure)
+	current.Error, current.Time = describeFailure(failure), time.Now().UTC()
 	// The buffer keeps a failed template from sending half a page.
 	var body bytes.Buffer
 	if err := templates.ExecuteTemplate(&body, "layout.html", current); err != nil {

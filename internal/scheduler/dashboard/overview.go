@@ -32,6 +32,9 @@ type overviewPage struct {
 	// LaggingNodes holds the first of the LaggingNodeCount lagging nodes, furthest behind first.
 	LaggingNodes     []laggingNode
 	LaggingNodeCount int
+	// SilentWorkers holds the first of the SilentWorkerCount workers that are suspect or dead and still have replicas.
+	SilentWorkers     []string
+	SilentWorkerCount int
 	// Each failure of a call replaces the sections that need it.
 	NodesFailure, ChangesFailure, EndedChangesFailure, ChunksFailure string
 }
@@ -42,11 +45,10 @@ type conditionCount struct {
 }
 
 type laggingNode struct {
-	Name     string
-	IsWorker bool
-	Applied  uint64
-	// Behind is the number of commits that it has not applied.
-	Behind uint64
+	Name       string
+	IsWorker   bool
+	Applied    uint64
+	LagSeconds float64
 }
 
 // budgetSummary sums download budgets and measured rates over the alive workers, in bytes per second.
@@ -80,7 +82,8 @@ func loadOverview(source Source, request *http.Request) (any, error) {
 		return nil, err
 	}
 	workers := describeWorkers(nodes.GetWorkers())
-	laggingNodes := listLaggingNodes(workers, nodes.GetGateways(), status.GetSnapshot())
+	laggingNodes := listLaggingNodes(workers, nodes.GetGateways())
+	silentWorkers := listSilentWorkers(workers)
 	return &overviewPage{
 		Status: status, Changes: changes.GetChanges(), Conditions: countConditions(workers),
 		EndedChanges: recent.GetChanges(), ChunksBelowFloor: belowFloor.GetChunks(),
@@ -89,6 +92,7 @@ func loadOverview(source Source, request *http.Request) (any, error) {
 		NodesFailure: describeFailure(nodesErr), ChangesFailure: describeFailure(changesErr),
 		EndedChangesFailure: describeFailure(recentErr), ChunksFailure: describeFailure(belowFloorErr),
 		LaggingNodes: truncateRows(laggingNodes, maxSummaryRows), LaggingNodeCount: len(laggingNodes),
+		SilentWorkers: truncateRows(silentWorkers, maxSummaryRows), SilentWorkerCount: len(silentWorkers),
 	}, nil
 }
 
@@ -103,19 +107,26 @@ func countConditions(workers []worker) []conditionCount {
 	return counts
 }
 
-func listLaggingNodes(workers []worker, gateways []*pb.GatewayInfo, snapshot uint64) []laggingNode {
-	var laggingNodes []laggingNode
-	addNode := func(name string, isWorker bool, applied uint64) {
-		laggingNodes = append(laggingNodes, laggingNode{name, isWorker, applied, snapshot - min(applied, snapshot)})
+// listSilentWorkers omits a dead worker once its replicas are replaced.
+func listSilentWorkers(workers []worker) (names []string) {
+	for _, current := range workers {
+		if (current.Condition == conditionSuspect || current.Condition == conditionDead) && current.GetListedBytes() > 0 {
+			names = append(names, current.GetName())
+		}
 	}
+	return names
+}
+
+func listLaggingNodes(workers []worker, gateways []*pb.GatewayInfo) []laggingNode {
+	var laggingNodes []laggingNode
 	for _, current := range workers {
 		if current.GetLagging() && current.GetStatus().GetLiveness() != pb.Liveness_LIVENESS_DEAD {
-			addNode(current.GetName(), true, current.GetApplied())
+			laggingNodes = append(laggingNodes, laggingNode{current.GetName(), true, current.GetApplied(), current.GetLagSeconds()})
 		}
 	}
 	for _, gateway := range gateways {
 		if gateway.GetLagging() && !gateway.GetSilent() {
-			addNode(gateway.GetName(), false, gateway.GetApplied())
+			laggingNodes = append(laggingNodes, laggingNode{gateway.GetName(), false, gateway.GetApplied(), gateway.GetLagSeconds()})
 		}
 	}
 	slices.SortStableFunc(laggingNodes, func(a, b laggingNode) int { return cmp.Compare(a.Applied, b.Applied) })

@@ -26,6 +26,9 @@ const (
 // certificate. A random path prefix authenticates the browser: unlike a cookie,
 // it is not sent to the other ports of the host.
 type Proxy struct {
+	// ListSchedulers, if set, explains why no scheduler serves a page.
+	ListSchedulers ListSchedulersFunc
+
 	secret     string
 	schedulers []string
 	client     *http.Client
@@ -75,7 +78,11 @@ func (p *Proxy) relayPage(writer http.ResponseWriter, request *http.Request) {
 	}
 	status, body, err := p.fetchPage(request.Context(), path, request.URL.RawQuery)
 	if err != nil {
-		writePage(writer, page{Name: route.name}, err)
+		failed := page{Name: route.name}
+		if p.ListSchedulers != nil {
+			failed.Outage = diagnoseOutage(request.Context(), p.ListSchedulers)
+		}
+		writePage(writer, failed, err)
 		return
 	}
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")

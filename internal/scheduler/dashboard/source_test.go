@@ -69,6 +69,15 @@ func (m *mockSource) ListChanges(_ context.Context, request *pb.ListChangesReque
 	return &pb.ListChangesResponse{Changes: m.changes}, m.err
 }
 
+func (m *mockSource) GetChange(_ context.Context, request *pb.GetChangeRequest) (*pb.GetChangeResponse, error) {
+	for _, change := range m.endedChanges {
+		if change.Id == request.GetId() {
+			return &pb.GetChangeResponse{Change: change}, m.err
+		}
+	}
+	return nil, connect.Errorf(connect.CodeNotFound, "no change has ID %d", request.GetId())
+}
+
 func (m *mockSource) ListDatasets(context.Context, *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error) {
 	return &pb.ListDatasetsResponse{Datasets: []*pb.DatasetInfo{{Dataset: &pb.Dataset{Name: m.dataset}, VisibleChunks: 200_000, VisibleBytes: 100e12}}}, m.err
 }
@@ -107,6 +116,7 @@ func generateWorker(index int, random *rand.Rand) *pb.WorkerInfo {
 		worker.Status.Reachable, worker.Status.ProbeError, worker.UsedBytes = false, "dial tcp: connection refused", 0
 	case draw < 0.008:
 		worker.Lagging, worker.Applied = true, snapshotNumber-7-random.Uint64N(60)
+		worker.LagSeconds = float64(snapshotNumber - worker.Applied)
 	case draw < 0.09:
 		worker.UsedBytes, worker.DownloadCount, worker.DownloadRate = random.Int64N(0.7*workerCapacity), 2, new(workerBudget*min(0.4+6*random.Float64(), 1))
 	}
@@ -132,13 +142,13 @@ func generateFleet(workerCount int) *mockSource {
 		}
 		m.nodes.Gateways = append(m.nodes.Gateways, gateway)
 	}
-	m.nodes.Gateways[114].Applied, m.nodes.Gateways[114].Lagging = snapshotNumber-9, true
+	m.nodes.Gateways[114].Applied, m.nodes.Gateways[114].Lagging, m.nodes.Gateways[114].LagSeconds = snapshotNumber-9, true, 9
 	for index, state := range []string{"follower", "leader", "follower"} {
 		m.status.Schedulers = append(m.status.Schedulers, &pb.SchedulerInfo{Name: fmt.Sprint("scheduler-", index+1), State: state})
 	}
 	for index := range workerCount {
 		worker := generateWorker(index, random)
-		worker.ReplicaCount = uint32(worker.UsedBytes / 500e6)
+		worker.ReplicaCount, worker.ListedBytes = uint32(worker.UsedBytes/500e6), worker.UsedBytes
 		m.nodes.Workers = append(m.nodes.Workers, worker)
 		m.status.UsedBytes, m.status.CapacityBytes = m.status.UsedBytes+worker.UsedBytes, m.status.CapacityBytes+workerCapacity
 		if worker.Status.Route != nil {

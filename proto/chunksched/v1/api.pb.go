@@ -1006,7 +1006,6 @@ type CollectOriginResponse struct {
 	// The uploads of this page that only force would include.
 	InheritedCount uint32 `protobuf:"varint,3,opt,name=inherited_count,json=inheritedCount,proto3" json:"inherited_count,omitempty"`
 	// The bytes of objects that a versioned bucket keeps as noncurrent versions, until its lifecycle rule expires them.
-	// Zero in a dry run.
 	NoncurrentBytes int64 `protobuf:"varint,4,opt,name=noncurrent_bytes,json=noncurrentBytes,proto3" json:"noncurrent_bytes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

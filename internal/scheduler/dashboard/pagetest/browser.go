@@ -35,7 +35,7 @@ func RenderPage(t *testing.T, url, name string) (Element, string) {
 	arguments := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync",
 		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--no-proxy-server", "--user-data-dir=" + profile,
-		"--enable-logging=stderr", "--hide-scrollbars", "--disable-lcd-text", "--force-color-profile=srgb", "--window-size=1440,1125", "--screenshot=" + screenshot, "--dump-dom",
+		"--enable-logging=stderr", "--hide-scrollbars", "--disable-lcd-text", "--force-color-profile=srgb", "--window-size=1280,1125", "--screenshot=" + screenshot, "--dump-dom",
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
