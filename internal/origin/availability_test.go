@@ -26,7 +26,7 @@ func TestOutageNamesOnlyTheOriginThatFails(t *testing.T) {
 	go set.WatchAvailability(t.Context(), func() bool { return true })
 
 	require.Eventually(t, func() bool { return set.DescribeOutage() != "" }, time.Minute, 50*time.Millisecond)
-	assert.Contains(t, set.DescribeOutage(), failing.URL+" does not answer the leader: status 502")
+	assert.Contains(t, set.DescribeOutage(), failing.URL+"/ does not answer the leader: status 502")
 	status.Store(http.StatusNotFound)
 	require.Eventually(t, func() bool { return set.DescribeOutage() == "" }, time.Minute, 50*time.Millisecond)
 }

@@ -22,6 +22,22 @@ const (
 	tickCount           = 4
 )
 
+// promiseSummaries has the keys of Promises.
+var promiseSummaries = map[string]string{
+	"P1":  "A snapshot of the last grace window finds each chunk, unless all its workers crashed.",
+	"P2":  "A snapshot shows one version of each chunk, and gateways never go backward.",
+	"P3":  "A version becomes visible only at its full floor.",
+	"P4":  "A published assignment survives, and a stale scheduler cannot publish.",
+	"P5":  "A worker stays within its budget.",
+	"P6":  "An answer is complete and from one snapshot, or an error.",
+	"P7":  "No worker is assigned more than its capacity.",
+	"P8":  "An acknowledged change is applied once, and survives the loss of every scheduler disk.",
+	"P9":  "The promises hold with wrong clocks, and with empty or old disks.",
+	"P10": "No worker can falsify a read, or fail one that another can serve.",
+	"P11": "Partial failures and churn postpone no work without limit.",
+	"P13": "Unless it opted out, a query starts on a snapshot of the last grace window.",
+}
+
 type plot struct {
 	Title  string
 	Lines  []plotLine
@@ -42,9 +58,16 @@ func (a timeAxis) getPosition(seconds float64) float64 {
 }
 
 func (a timeAxis) listTicks() (ticks []tick) {
-	for index := range tickCount + 1 {
-		seconds := float64(a) * float64(index) / tickCount
-		ticks = append(ticks, tick{a.getPosition(seconds), formatSeconds(seconds)})
+	unitSeconds, unitName := 1.0, "s"
+	switch {
+	case a >= 3*3600:
+		unitSeconds, unitName = 3600, "h"
+	case a >= 5*60:
+		unitSeconds, unitName = 60, "min"
+	}
+	step := roundUpStep(float64(a) / unitSeconds / (2 * tickCount))
+	for index := 0.0; index*step*unitSeconds <= float64(a); index++ {
+		ticks = append(ticks, tick{a.getPosition(index * step * unitSeconds), fmt.Sprintf("%.4g %s", index*step, unitName)})
 	}
 	return ticks
 }
@@ -94,6 +117,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 	return page.Execute(w, map[string]any{
 		"Scenario": r.Scenario, "Rows": r.formatRows(), "Plots": plots,
 		"XTicks": r.getTimeAxis().listTicks(), "Events": events, "Markers": markers,
+		"Promises": Promises, "PromiseSummaries": promiseSummaries,
 	})
 }
 
