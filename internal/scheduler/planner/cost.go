@@ -63,15 +63,22 @@ func (s *selector) getDomainPrice(r *request, destination *fleet.Node) float64 {
 	if r.version.IsPart() {
 		price *= min(float64(r.version.Size())/max(s.fleet.Model.MeanSize, 1), 1)
 	}
-	share := s.getSiteShare(r, destination)
-	if share > 0 && r.commonProvider != "" && s.fleet.HasSites() {
+	price *= s.getSiteShare(r, destination)
+	if r.commonProvider == "" {
+		return price
+	}
+	providerPrice := priority.Policies[r.reason].SitePrice * max(float64(r.version.Size())/s.fleet.GetMeanRate(), s.fleet.Model.CycleSeconds)
+	if !r.version.IsPart() {
+		providerPrice = max(providerPrice, priority.Policies[r.reason].SitePrice*s.fleet.Model.TransferSeconds)
+	}
+	if price > 0 && s.fleet.HasSites() {
 		// Sites are the stronger rule, so the wrong site costs more than the wrong provider.
-		share++
+		price += providerPrice
 	}
 	if destination.HasProvider(r.commonProvider) {
-		share++
+		price += providerPrice
 	}
-	return share * price
+	return price
 }
 
 // getSiteShare returns the share of policy.SitePrice for the destination's site, relays or cohort.

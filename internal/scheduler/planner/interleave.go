@@ -15,8 +15,7 @@ const maxInterleavingWindow = 2048
 // canInterleave reports whether the version's next replica can wait without delaying
 // its change, because the rest of the queue takes longer than its transfer.
 func (q *demandQueues) canInterleave(version placement.Version, reason pb.Reason, freeSeconds float64) bool {
-	meanRate := q.fleet.GetTotalRate() / float64(max(q.fleet.Members.Len(), 1))
-	return priority.IsLongChange(reason) && float64(version.Size())/meanRate < freeSeconds
+	return priority.IsLongChange(reason) && float64(version.Size())/q.fleet.GetMeanRate() < freeSeconds
 }
 
 // interleaveDemand moves demands[0], which has just got a replica and needs more, to a

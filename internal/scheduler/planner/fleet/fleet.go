@@ -163,6 +163,9 @@ func (f *Fleet) updateMedianShare() {
 // GetTotalRate returns the bytes per second that the members can download together.
 func (f *Fleet) GetTotalRate() float64 { return float64(max(f.budget, 1)) }
 
+// GetMeanRate returns the bytes per second of a mean member.
+func (f *Fleet) GetMeanRate() float64 { return f.GetTotalRate() / float64(max(f.Members.Len(), 1)) }
+
 // Refresh forgets what the last step proposed, which the state now holds or
 // has refused, and brings the indexes up to date.
 func (f *Fleet) Refresh(pending PendingWork) {
