@@ -44,7 +44,7 @@ func newChangeFollower(s *scenario.Scenario, cluster *client.Client, store *chun
 	for _, event := range s.BuildTimeline() {
 		if event.Action == scenario.ShiftPopularity {
 			catalog.ShiftPopularity(event)
-		} else if isWorkloadAction(event.Action) && event.Action != scenario.SetQueryRate {
+		} else if event.Action.IsChange() {
 			added, err := catalog.ApplyEvent(event)
 			if err != nil {
 				return nil, err

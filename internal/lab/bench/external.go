@@ -42,9 +42,9 @@ type External struct {
 
 func (e *External) checkSupport(s *scenario.Scenario) error {
 	for _, event := range s.BuildTimeline() {
-		if event.Background && !isWorkloadAction(event.Action) {
+		if event.Background && !event.Action.IsWorkload() {
 			return errors.New("churn needs a cluster that bench starts itself")
-		} else if !isWorkloadAction(event.Action) {
+		} else if !event.Action.IsWorkload() {
 			return fmt.Errorf("line %d: action %s needs a cluster that bench starts itself", event.Line, event.Action)
 		}
 	}

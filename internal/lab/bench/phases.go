@@ -100,7 +100,7 @@ func (r *run) listWorkloadSteps() (steps []step, fleetEvents []scenario.Event) {
 		}
 	})
 	for _, event := range s.BuildTimeline() {
-		if !isWorkloadAction(event.Action) {
+		if !event.Action.IsWorkload() {
 			fleetEvents = append(fleetEvents, event)
 			continue
 		}
@@ -112,12 +112,6 @@ func (r *run) listWorkloadSteps() (steps []step, fleetEvents []scenario.Event) {
 	addStep(s.Duration, r.recorder.EndMeasurement)
 	addStep(s.Duration+s.Settle, r.printStatus)
 	return steps, fleetEvents
-}
-
-func isWorkloadAction(action scenario.Action) bool {
-	return slices.Contains([]scenario.Action{
-		scenario.CorrectChunks, scenario.RevertChange, scenario.RepartitionChunks, scenario.AppendChunks, scenario.SetQueryRate, scenario.ShiftPopularity,
-	}, action)
 }
 
 func (r *run) applyWorkloadEvent(event scenario.Event) error {

@@ -28,7 +28,7 @@ type Recorder struct {
 	submitted                    map[*scenario.Change]time.Duration
 	corrections, edits, rewrites []float64
 	appends, bursts, reverts     []float64
-	cycles                       []float64
+	reorganizations, cycles      []float64
 	// The counts cover the short queries that a worker answered.
 	readCount, remoteReadCount int64
 	// The counts are the lengths of corrections and of bursts at the last Sample.
@@ -124,6 +124,8 @@ func (r *Recorder) finishChange(change *scenario.Change, now time.Duration) {
 		r.bursts = append(r.bursts, seconds)
 	case change.Action == scenario.AppendChunks:
 		r.appends = append(r.appends, seconds)
+	case change.Action == scenario.ReorganizeHead:
+		r.reorganizations = append(r.reorganizations, seconds)
 	case change.IsEdit():
 		r.corrections, r.edits = append(r.corrections, seconds), append(r.edits, seconds)
 	default:
@@ -182,6 +184,13 @@ func (r *Recorder) ObserveBudgetUse(ratio float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.report.MaxBudgetUse = max(r.report.MaxBudgetUse, ratio)
+}
+
+// ObserveUplinkUse records the bytes of one worker's answers over those that its uplink can send.
+func (r *Recorder) ObserveUplinkUse(ratio float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.MaxUplinkUse = max(r.report.MaxUplinkUse, ratio)
 }
 
 // ObserveDiskUse records one worker's bytes on disk over its capacity.
@@ -255,7 +264,7 @@ func (r *Recorder) Finish(wallTime, now time.Duration) *Report {
 	report.CorrectionSeconds = Summarize(r.corrections)
 	report.EditSeconds, report.RewriteSeconds = Summarize(r.edits), Summarize(r.rewrites)
 	report.TimeOverBound = Summarize(report.TimeOverBoundSamples)
-	report.AppendSeconds = Summarize(r.appends)
+	report.AppendSeconds, report.ReorganizationSeconds = Summarize(r.appends), Summarize(r.reorganizations)
 	report.BurstSeconds, report.RevertSeconds = Summarize(r.bursts), Summarize(r.reverts)
 	report.RemoteReadFraction = float64(r.remoteReadCount) / float64(max(1, r.readCount))
 	report.Queries.LatencySeconds = Summarize(slices.Concat(append(r.sampledLatencies, r.latencies)...))

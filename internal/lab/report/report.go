@@ -37,6 +37,8 @@ type Report struct {
 	AppendSeconds     Distribution `json:"append_seconds"`
 	RevertSeconds     Distribution `json:"revert_seconds"`
 	BurstSeconds      Distribution `json:"burst_seconds"`
+	// ReorganizationSeconds is the same for the background reorganizations.
+	ReorganizationSeconds Distribution `json:"reorganization_seconds"`
 	// TimeOverBound is each change's time over its lower bound; see command randomfleets. Only sim has it.
 	TimeOverBound Distribution `json:"time_over_bound"`
 	// RepairSeconds lasts from a replica's permanent loss until its chunk has its floor.
@@ -62,6 +64,8 @@ type Report struct {
 	// MaxBudgetUse is the peak over any window of one cycle. bench samples MaxDiskUse.
 	MaxBudgetUse float64 `json:"max_budget_use"`
 	MaxDiskUse   float64 `json:"max_disk_use"`
+	// MaxUplinkUse is the peak share of a worker's uplink that its answers take. Only sim has it.
+	MaxUplinkUse float64 `json:"max_uplink_use,omitempty"`
 	// FillMaxOverMean compares listed bytes over capacity, after the scenario's duration.
 	FillMaxOverMean float64 `json:"fill_max_over_mean"`
 	// RetiredBytesPeak omits parts.
@@ -182,6 +186,7 @@ func (r *Report) formatRows() []row {
 		{"  of edits", r.EditSeconds.String()},
 		{"  of rewrites", r.RewriteSeconds.String()},
 		{"append time", r.AppendSeconds.String()},
+		{"reorganization time", r.ReorganizationSeconds.String()},
 		{"burst time", r.BurstSeconds.String()},
 		{"  of reverts", r.RevertSeconds.String()},
 		{"time/lower bound", r.TimeOverBound.format(formatRatio)},
@@ -201,6 +206,9 @@ func (r *Report) formatRows() []row {
 		{"remote reads", fmt.Sprintf("%.3g%%", 100*r.RemoteReadFraction)},
 		{"cycle time", r.CycleSeconds.String()},
 		{"wall time", formatSeconds(r.WallSeconds)},
+	}
+	if r.MaxUplinkUse > 0 {
+		rows = append(rows, row{"peak uplink use", fmt.Sprintf("%.3f", r.MaxUplinkUse)})
 	}
 	for _, example := range r.ViolationExamples {
 		rows = append(rows, row{"violation", example})

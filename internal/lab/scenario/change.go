@@ -19,7 +19,7 @@ type Change struct {
 	// Action and Background are those of the event that caused the change.
 	Action     Action
 	Background bool
-	// Add and Remove are in key order. In a correction or a revert, Add[i] replaces Remove[i].
+	// Add and Remove are in key order. In a correction, a reorganization or a revert, Add[i] replaces Remove[i].
 	Add, Remove []Chunk
 	// ChangedFraction is the share of the bytes of each corrected chunk that differ.
 	ChangedFraction float64
@@ -67,25 +67,30 @@ func (c *Change) shrinksKeyRange() bool {
 	return len(replacement.New(added, nil).CompareWith(removed)) > 0
 }
 
-// ApplyEvent applies a correct_chunks, revert_change, repartition_chunks or
-// append_chunks event and returns the changes to submit. An event without a
-// dataset uses the first, except that background corrections draw from all of them.
+// ApplyEvent applies an event whose action is a change, and returns the changes to submit. An event uses
+// a random dataset of FindDatasets, except that background corrections without one draw from all of them.
 func (c *Catalog) ApplyEvent(event Event) ([]*Change, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer c.growTables()
 	random := event.NewRandom()
-	dataset := max(0, c.scenario.FindDataset(event.Dataset))
+	dataset := c.scenario.FindDatasets(event.Dataset).draw(random)
 	switch {
 	case event.Action == AppendChunks:
 		return c.appendChunks(event, dataset, random), nil
 	case event.Action == RevertChange:
 		return c.revertLatestAtomic(event), nil
-	case event.Background && len(c.ranking) == 0:
-		return nil, nil
-	case event.Background:
+	case event.Background && event.Action == CorrectChunks && event.Dataset == "":
+		if len(c.ranking) == 0 {
+			return nil, nil
+		}
 		slot := c.getSlotByRank(c.correctionZipf.drawRank(random, len(c.ranking)))
 		return []*Change{c.correctSlots(event, []int32{slot})}, nil
+	case (event.Background || event.Action == ReorganizeHead) && len(c.keyOrder[dataset]) == 0:
+		return nil, nil
+	case event.Action == ReorganizeHead:
+		order := c.keyOrder[dataset]
+		return []*Change{c.correctSlots(event, order[max(0, len(order)-event.Count):])}, nil
 	case event.Count > len(c.keyOrder[dataset]):
 		return nil, newLineError(event.Line, "%s: count %d exceeds the %d chunks of dataset %q",
 			event.Action, event.Count, len(c.keyOrder[dataset]), c.scenario.Datasets[dataset].Name)

@@ -23,6 +23,8 @@ const (
 	maxWorkers        = 200_000
 	maxGateways       = 10_000
 	maxChunks         = 50_000_000
+	maxDatasets       = 10_000
+	maxNewestChunks   = 1000
 	maxReplicas       = 16
 	maxTimelineEvents = 5_000_000
 )
@@ -66,6 +68,7 @@ func Parse(text []byte) (*Scenario, error) {
 		Config: map[string]string{}, Settings: settings.Default(),
 		Queries: Queries{ResponseSize: 4 << 10, Timeout: 10 * time.Second, LongChunks: 50},
 		Churn:   Churn{RestartDowntime: time.Minute}, Corrections: Corrections{ChangedFraction: 1},
+		Reorganizations: Reorganizations{Depth: 1}, datasetRanges: map[string]DatasetRange{},
 	}
 	if err := decodeMapping(root, "the scenario", s.bindKeys(), "duration", "workers", "datasets"); err != nil {
 		return nil, err
@@ -79,6 +82,7 @@ func Parse(text []byte) (*Scenario, error) {
 	if s.Queries.LongDuration == 0 {
 		s.Queries.LongDuration = s.Settings.MaxQueryDuration / 2
 	}
+	s.Queries.completeMix()
 	if err := s.validate(); err != nil {
 		return nil, err
 	}
@@ -120,6 +124,7 @@ func (s *Scenario) bindKeys() map[string]decoder {
 		"parts":              bindBool(&s.Parts),
 		"allow_shrink":       bindBool(&s.AllowShrink),
 		"sites":              s.decodeSites,
+		"providers":          bindList(s.decodeProvider),
 		"schedulers":         bindChoice(new(string), strconv.Itoa(SchedulerCount)),
 		"gateways":           bindInt(&s.Gateways, 1, maxGateways),
 		"workers":            bindList(s.decodeWorkerClass),
@@ -127,6 +132,7 @@ func (s *Scenario) bindKeys() map[string]decoder {
 		"queries": bindMapping("queries", map[string]decoder{
 			"rate":          bindRate(&s.Queries.Rate),
 			"response_size": bindSize(&s.Queries.ResponseSize),
+			"mix":           bindList(s.decodeQueryClass),
 			"timeout":       bindDuration(&s.Queries.Timeout, time.Millisecond),
 			"zipf":          bindExponent(&s.Queries.Zipf),
 			"newest_first":  bindBool(&s.Queries.NewestFirst),
@@ -145,8 +151,14 @@ func (s *Scenario) bindKeys() map[string]decoder {
 			"rate":             bindRate(&s.Corrections.Rate),
 			"zipf":             bindExponent(&s.Corrections.Zipf),
 			"changed_fraction": bindFloat(&s.Corrections.ChangedFraction, 0, 1),
+			"dataset":          bindText(&s.Corrections.Dataset),
 		}),
-		"appends": bindMapping("appends", map[string]decoder{"rate": bindRate(&s.AppendRate)}),
+		"reorganizations": bindMapping("reorganizations", map[string]decoder{
+			"rate":    bindRate(&s.Reorganizations.Rate),
+			"dataset": bindText(&s.Reorganizations.Dataset),
+			"depth":   bindInt(&s.Reorganizations.Depth, 1, maxNewestChunks),
+		}),
+		"appends": bindMapping("appends", map[string]decoder{"rate": bindRate(&s.Appends.Rate), "dataset": bindText(&s.Appends.Dataset)}),
 		"events":  bindList(s.decodeEvent),
 	}
 }
@@ -197,6 +209,7 @@ func (s *Scenario) decodeWorkerClass(node *yaml.Node) error {
 		"capacity":        bindSize(&class.Capacity),
 		"download_budget": bindRange(&class.DownloadBudget, units.ParseByteRate, 1, 1e12),
 		"link_rate":       bindRange(&class.LinkRate, units.ParseByteRate, 1, 1e12),
+		"uplink":          bindRange(&class.Uplink, units.ParseByteRate, 1, 1e12),
 		"disk_rate":       bindRange(&class.DiskRate, units.ParseByteRate, 1, 1e12),
 		"disk_read_rate":  bindRange(&class.DiskReadRate, units.ParseByteRate, 1, 1e12),
 		"operators":       bindInt(&class.Operators, 1, maxWorkers),
@@ -207,24 +220,6 @@ func (s *Scenario) decodeWorkerClass(node *yaml.Node) error {
 	return err
 }
 
-func (s *Scenario) decodeDataset(node *yaml.Node) error {
-	dataset := Dataset{Replicas: 3}
-	err := decodeMapping(node, "a dataset", map[string]decoder{
-		"name":             bindName(&dataset.Name, func(name string) bool { return s.FindDataset(name) >= 0 }),
-		"chunks":           bindInt(&dataset.Chunks, 0, maxChunks),
-		"chunk_size":       bindSize(&dataset.ChunkSize),
-		"chunk_size_sigma": bindFloat(&dataset.ChunkSizeSigma, 0, 4),
-		"replicas":         bindInt(&dataset.Replicas, 1, maxReplicas),
-	}, "name", "chunks", "chunk_size")
-	s.Datasets = append(s.Datasets, dataset)
-	return err
-}
-
 func (s *Scenario) findClass(name string) int {
 	return slices.IndexFunc(s.Workers, func(class WorkerClass) bool { return class.Name == name })
-}
-
-// FindDataset returns the index of the named dataset, or -1.
-func (s *Scenario) FindDataset(name string) int {
-	return slices.IndexFunc(s.Datasets, func(dataset Dataset) bool { return dataset.Name == name })
 }

@@ -12,7 +12,7 @@ import (
 // actionKeys lists the keys of an action besides at, action, every and times.
 type actionKeys struct{ required, optional string }
 
-const workerTargetKeys = "count operators class select"
+const workerTargetKeys = "count operators provider class select"
 
 var keysByAction = map[Action]actionKeys{
 	JoinWorkers:         {"count", "class"},
@@ -38,6 +38,7 @@ var keysByAction = map[Action]actionKeys{
 	ArchiveOutage:       {"duration", ""},
 	OriginOutage:        {"duration", ""},
 	CorrectChunks:       {"count", "dataset atomic changed_fraction"},
+	ReorganizeHead:      {"count", "dataset"},
 	RevertChange:        {"", ""},
 	RepartitionChunks:   {"count into", "dataset"},
 	AppendChunks:        {"count", "dataset"},
@@ -55,6 +56,7 @@ func (e *Event) bindKeys() map[string]decoder {
 		"count":            bindInt(&e.Count, 1, maxChunks),
 		"operators":        bindInt(&e.Operators, 1, maxWorkers),
 		"class":            bindText(&e.Class),
+		"provider":         bindText(&e.Provider),
 		"select":           bindChoice(&e.Select, SelectRandom, SelectHottest, SelectDownloading),
 		"duration":         bindDuration(&e.Duration, time.Millisecond),
 		"disk":             bindChoice(&e.Disk, DiskIntact, DiskEmpty, DiskOld),
@@ -112,8 +114,8 @@ func (s *Scenario) decodeEvent(node *yaml.Node) error {
 		return err
 	}
 	switch {
-	case slices.Contains(allowed, "operators") && (event.Count == 0) == (event.Operators == 0):
-		return newLineError(node.Line, "%s needs exactly one of the keys count and operators", action)
+	case slices.Contains(allowed, "operators") && (event.Count == 0) == (event.Operators == 0) && (event.Count > 0 || event.Provider == ""):
+		return newLineError(node.Line, "%s needs exactly one of the keys count and operators, or only the key provider", action)
 	case (event.Every == 0) != (event.Times == 0):
 		return newLineError(node.Line, "the keys every and times must be given together")
 	case (event.Disk == DiskOld) != (event.DiskAge != 0):

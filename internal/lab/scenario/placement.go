@@ -50,7 +50,10 @@ func (p *Placer) PlaceChunk(chunk Chunk) []int {
 	floor := p.fleet.scenario.Datasets[chunk.Dataset].Replicas
 	holders := make([]int, 0, floor)
 	for _, site := range p.drawSites(floor) {
-		holder := p.selectHolder(chunk.Size, site, holders)
+		holder := p.selectHolder(chunk.Size, site, holders, p.findExcludedProvider(holders, floor))
+		if holder < 0 {
+			holder = p.selectHolder(chunk.Size, site, holders, "")
+		}
 		if holder < 0 {
 			break
 		}
@@ -58,6 +61,18 @@ func (p *Placer) PlaceChunk(chunk Chunk) []int {
 		holders = append(holders, holder)
 	}
 	return holders
+}
+
+// findExcludedProvider returns the provider that would have the whole floor with the next holder, or "".
+func (p *Placer) findExcludedProvider(holders []int, floor int) string {
+	if len(holders) == 0 || len(holders) != floor-1 || len(p.fleet.scenario.Providers) < 2 {
+		return ""
+	}
+	provider := p.fleet.Workers[holders[0]].Provider
+	if slices.ContainsFunc(holders, func(holder int) bool { return p.fleet.Workers[holder].Provider != provider }) {
+		return ""
+	}
+	return provider
 }
 
 // drawSites returns the site of each replica of a chunk, by systematic sampling: a
@@ -83,14 +98,15 @@ func (p *Placer) drawSites(replicaCount int) []int {
 
 // selectHolder returns a worker with space and with another operator than holders, or
 // -1. The worker is at site unless that has none.
-func (p *Placer) selectHolder(size int64, site int, holders []int) int {
+func (p *Placer) selectHolder(size int64, site int, holders []int, excludedProvider string) int {
 	workers, selected, selectedFill := p.fleet.Workers, -1, 0.0
 	considerWorker := func(index int) {
 		usedBytes, capacity := p.usedBytes[index], workers[index].Class.Capacity
 		fill := float64(usedBytes+size/2) / float64(capacity)
 		isEmptiest := selected < 0 || fill < selectedFill
 		hasSameOperator := func(holder int) bool { return workers[holder].Operator == workers[index].Operator }
-		if isEmptiest && usedBytes+size <= capacity && !slices.ContainsFunc(holders, hasSameOperator) {
+		isExcluded := excludedProvider != "" && workers[index].Provider == excludedProvider
+		if isEmptiest && !isExcluded && usedBytes+size <= capacity && !slices.ContainsFunc(holders, hasSameOperator) {
 			selected, selectedFill = index, fill
 		}
 	}

@@ -6,7 +6,9 @@ package scenario
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -40,16 +42,21 @@ type Scenario struct {
 	// AllowShrink is the publisher's --allow-shrink, which skips the guard against incomplete input.
 	AllowShrink bool
 	// Sites has at least one element.
-	Sites       []Site
-	Gateways    int
-	Workers     []WorkerClass
-	Datasets    []Dataset
-	Queries     Queries
-	Churn       Churn
-	Corrections Corrections
-	AppendRate  float64
+	Sites []Site
+	// Providers may be empty. The workers then name none.
+	Providers       []Provider
+	Gateways        int
+	Workers         []WorkerClass
+	Datasets        []Dataset
+	Queries         Queries
+	Churn           Churn
+	Corrections     Corrections
+	Appends         Appends
+	Reorganizations Reorganizations
 	// Events are as written in the file. BuildTimeline expands them.
 	Events []Event
+	// datasetRanges is by the name of a dataset or of a group.
+	datasetRanges map[string]DatasetRange
 }
 
 // Values of Scenario.OriginChecksums.
@@ -68,6 +75,8 @@ type WorkerClass struct {
 	DownloadBudget float64
 	// LinkRate is the bandwidth in each direction. Zero means defaultLinkFactor times DownloadBudget.
 	LinkRate float64
+	// Uplink is what the worker's answers share with the chunks for its peers. If it is zero, answers cost nothing.
+	Uplink float64
 	// DiskRate is the rate at which a version is built from a patch, verified and synced.
 	DiskRate float64
 	// DiskReadRate is the rate at which a stored copy is read and verified. Zero means DiskRate.
@@ -87,29 +96,11 @@ func (c *WorkerClass) GetLinkRate() float64 {
 	return cmp.Or(c.LinkRate, defaultLinkFactor*c.DownloadBudget)
 }
 
+// GetUplink returns Uplink, or infinity.
+func (c *WorkerClass) GetUplink() float64 { return cmp.Or(c.Uplink, math.Inf(1)) }
+
 // GetTransferRate returns the sustained rate that both the budget and the link allow.
 func (c *WorkerClass) GetTransferRate() float64 { return min(c.DownloadBudget, c.GetLinkRate()) }
-
-// Dataset describes a dataset and its initial chunks.
-type Dataset struct {
-	Name           string
-	Chunks         int
-	ChunkSize      int64
-	ChunkSizeSigma float64
-	Replicas       int
-}
-
-// Queries describes the open-loop query load.
-type Queries struct {
-	Rate         float64
-	ResponseSize int64
-	Timeout      time.Duration
-	Zipf         float64
-	NewestFirst  bool
-	LongFraction float64
-	LongChunks   int
-	LongDuration time.Duration
-}
 
 // Churn holds the Poisson rates of worker arrivals and departures.
 type Churn struct {
@@ -123,6 +114,22 @@ type Corrections struct {
 	Zipf float64
 	// ChangedFraction is the share of a chunk's bytes that differ. It is 1 for a rewrite.
 	ChangedFraction float64
+	// Dataset, unless empty, replaces Zipf: any of its chunks is as likely as another.
+	Dataset string
+}
+
+// Appends describes the background appends.
+type Appends struct {
+	Rate    float64
+	Dataset string
+}
+
+// Reorganizations describes the background changes that rewrite the newest chunks of a dataset.
+type Reorganizations struct {
+	Rate    float64
+	Dataset string
+	// Depth is the most chunks that one rewrites. Their count is log-uniform.
+	Depth int
 }
 
 // Action is the kind of an event.
@@ -153,6 +160,7 @@ const (
 	ArchiveOutage       Action = "archive_outage"
 	OriginOutage        Action = "origin_outage"
 	CorrectChunks       Action = "correct_chunks"
+	ReorganizeHead      Action = "reorganize_head"
 	RevertChange        Action = "revert_change"
 	RepartitionChunks   Action = "repartition_chunks"
 	AppendChunks        Action = "append_chunks"
@@ -160,6 +168,14 @@ const (
 	ShiftPopularity     Action = "shift_popularity"
 	StepClocks          Action = "step_clocks"
 )
+
+// IsChange reports whether the action publishes changes.
+func (a Action) IsChange() bool {
+	return slices.Contains([]Action{CorrectChunks, ReorganizeHead, RevertChange, RepartitionChunks, AppendChunks}, a)
+}
+
+// IsWorkload reports whether the action concerns the data or the traffic, and not the nodes.
+func (a Action) IsWorkload() bool { return a.IsChange() || a == SetQueryRate || a == ShiftPopularity }
 
 // Values of the enumerated keys of an event.
 const (
@@ -201,6 +217,7 @@ type Event struct {
 
 	Count, Operators int
 	Class, Select    string
+	Provider         string
 	// Duration is zero only for a fault that never ends.
 	Duration        time.Duration
 	Disk            string
@@ -219,7 +236,7 @@ type Event struct {
 	Description string
 	// Line is the event's line in the file. It is zero for a background event.
 	Line int
-	// Background marks an arrival of churn, corrections or appends.
+	// Background marks an arrival of churn, corrections, appends or reorganizations.
 	Background bool
 	seed       uint64
 }

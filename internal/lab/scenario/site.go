@@ -55,26 +55,35 @@ func (s *Scenario) GetSchedulerSite(scheduler int) int { return scheduler % len(
 func (s *Scenario) ListGatewaySites() []int {
 	allocator, sites := s.newSiteAllocator(), make([]int, s.Gateways)
 	for index := range sites {
-		sites[index] = allocator.allocateSite()
+		sites[index] = allocator.allocate()
 	}
 	return sites
 }
 
-// siteAllocator divides items among the sites by the Sainte-Laguë method, so that
+// shareAllocator divides items among shares by the Sainte-Laguë method, so that
 // every prefix of the items follows the shares too.
-type siteAllocator struct {
-	sites      []Site
+type shareAllocator struct {
+	shares     []float64
 	itemCounts []int
 }
 
-func (s *Scenario) newSiteAllocator() siteAllocator {
-	return siteAllocator{sites: s.Sites, itemCounts: make([]int, len(s.Sites))}
+func newShareAllocator[T any](owners []T, getShare func(T) float64) shareAllocator {
+	allocator := shareAllocator{itemCounts: make([]int, len(owners))}
+	for _, owner := range owners {
+		allocator.shares = append(allocator.shares, getShare(owner))
+	}
+	return allocator
 }
 
-func (a siteAllocator) allocateSite() int {
+func (s *Scenario) newSiteAllocator() shareAllocator {
+	return newShareAllocator(s.Sites, func(site Site) float64 { return site.Share })
+}
+
+// allocate returns the index of the share that gets the next item.
+func (a shareAllocator) allocate() int {
 	selected, highestQuotient := 0, 0.0
-	for index, site := range a.sites {
-		quotient := site.Share / float64(2*a.itemCounts[index]+1)
+	for index, share := range a.shares {
+		quotient := share / float64(2*a.itemCounts[index]+1)
 		if quotient > highestQuotient {
 			selected, highestQuotient = index, quotient
 		}

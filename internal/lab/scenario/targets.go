@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 )
@@ -32,7 +33,7 @@ func drawItems[T any](random *rand.Rand, items []T, count int) []T {
 func (f *Fleet) SelectWorkers(event Event, catalog *Catalog, observer FleetObserver) []int {
 	candidates := f.orderCandidates(event, catalog, observer)
 	if event.Operators == 0 {
-		return candidates[:min(event.Count, len(candidates))]
+		return candidates[:min(cmp.Or(event.Count, len(candidates)), len(candidates))]
 	}
 	operators := map[string]bool{}
 	for _, worker := range candidates {
@@ -49,7 +50,7 @@ func (f *Fleet) orderCandidates(event Event, catalog *Catalog, observer FleetObs
 	var candidates, preferred []int
 	isRemaining := make([]bool, len(f.Workers))
 	for index, worker := range f.Workers {
-		if (event.Class == "" || worker.Class.Name == event.Class) && observer.IsEligible(index) {
+		if (event.Class == "" || worker.Class.Name == event.Class) && (event.Provider == "" || worker.Provider == event.Provider) && observer.IsEligible(index) {
 			candidates, isRemaining[index] = append(candidates, index), true
 		}
 	}

@@ -12,6 +12,9 @@ func (s *Scenario) validate() error {
 	if len(s.Datasets) == 0 {
 		return errors.New("datasets must list at least one dataset")
 	}
+	if err := s.validateDatasetNames(); err != nil {
+		return err
+	}
 	var workerCount, chunkCount float64
 	for _, class := range s.Workers {
 		workerCount += float64(class.Count)
@@ -24,8 +27,8 @@ func (s *Scenario) validate() error {
 	}
 	seconds := s.Duration.Seconds()
 	workerCount += s.Churn.Joins * seconds
-	chunkCount += s.AppendRate * seconds
-	eventCount := seconds * (s.Churn.Joins + s.Churn.Crashes + s.Churn.Drains + s.Churn.Restarts + s.Corrections.Rate + s.AppendRate)
+	chunkCount += s.Appends.Rate * seconds
+	eventCount := seconds * (s.Churn.Joins + s.Churn.Crashes + s.Churn.Drains + s.Churn.Restarts + s.Corrections.Rate + s.Appends.Rate + s.Reorganizations.Rate)
 	for _, event := range s.Events {
 		if err := s.validateEvent(event); err != nil {
 			return err
@@ -62,8 +65,10 @@ func (s *Scenario) validateEvent(event Event) error {
 		return newLineError(event.Line, "the last occurrence of %s, at %gs, is after duration %s", event.Action, lastSeconds, s.Duration)
 	case event.Class != "" && s.findClass(event.Class) < 0:
 		return newLineError(event.Line, "class: no worker class is named %q", event.Class)
-	case event.Dataset != "" && s.FindDataset(event.Dataset) < 0:
+	case s.FindDatasets(event.Dataset).Count == 0:
 		return newLineError(event.Line, "dataset: no dataset is named %q", event.Dataset)
+	case event.Provider != "" && !s.hasProvider(event.Provider):
+		return newLineError(event.Line, "provider: no provider is named %q", event.Provider)
 	case event.Action == PartitionSite && (event.Site == "" || s.FindSite(event.Site) < 0):
 		return newLineError(event.Line, "site: no site is named %q", event.Site)
 	case event.Action == RevertChange && !s.hasAtomicCorrectionBy(event.At):

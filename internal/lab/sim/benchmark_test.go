@@ -11,7 +11,7 @@ import (
 
 // BenchmarkScenario is for profiles: -bench Scenario/fathom -benchtime 1x -cpuprofile FILE.
 func BenchmarkScenario(b *testing.B) {
-	for _, name := range []string{"chaos", "fleet-1000", "fathom", "tenfold"} {
+	for _, name := range []string{"chaos", "fleet-1000", "fathom", "tenfold", "target"} {
 		b.Run(name, func(b *testing.B) {
 			spec, err := scenario.Load("../../../scenarios/" + name + ".yaml")
 			require.NoError(b, err)

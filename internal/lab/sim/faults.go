@@ -30,7 +30,7 @@ func (s *simulation) injectEvent(event scenario.Event) {
 		s.archiveDownUntil = max(s.archiveDownUntil, until)
 	case scenario.OriginOutage:
 		s.originDownUntil = max(s.originDownUntil, until)
-	case scenario.CorrectChunks, scenario.RevertChange, scenario.RepartitionChunks, scenario.AppendChunks:
+	case scenario.CorrectChunks, scenario.ReorganizeHead, scenario.RevertChange, scenario.RepartitionChunks, scenario.AppendChunks:
 		s.publisher.publishEvent(event)
 	case scenario.SetQueryRate:
 		s.load.setRate(event.Rate)

@@ -28,10 +28,13 @@ const (
 type loadModel struct {
 	s      *simulation
 	random *rand.Rand
-	// rate is in queries per second, and readRate in chunk reads per second.
-	rate, readRate float64
-	hotChunks      []hotVersion
-	// hotVersions has each of hotChunks, or its parts.
+	// rate is in queries per second. rankedShare of them select their chunk by popularity, and make readRate chunk reads per second.
+	rate, rankedShare, readRate float64
+	// coldSize is the mean size of an answer from a chunk that is not hot.
+	coldSize float64
+	// hotChunks has the first ranks, and newestChunks those of the classes that ask for the newest chunks.
+	hotChunks, newestChunks []hotVersion
+	// hotVersions has each of those, or its parts.
 	hotVersions []hotVersion
 	// holders has the serving workers of all hotVersions, as indexes into workers.
 	holders []int32
@@ -54,8 +57,10 @@ type loadModel struct {
 }
 
 type hotVersion struct {
-	version    uint64
-	readRate   float64
+	version  uint64
+	readRate float64
+	// answerSize is the mean of its reads.
+	answerSize float64
 	holdersEnd int
 }
 
@@ -66,11 +71,15 @@ type workerLoad struct {
 	// offered counts attempts per second, retries included, of which the worker
 	// serves the share acceptance.
 	offered, acceptance float64
+	// uplink and offeredBytes are in bytes per second. The latter has the answers of all those attempts.
+	uplink, offeredBytes float64
 }
 
 func newLoadModel(s *simulation) *loadModel {
 	siteCount := len(s.scenario.Sites)
 	m := &loadModel{s: s, random: s.scenario.NewRandom("queries"), siteShares: make([]float64, siteCount), siteAcceptances: make([]float64, siteCount)}
+	m.rankedShare = getRankedShare(s.scenario.Queries.Mix)
+	m.coldSize = m.computeColdSize()
 	for _, site := range s.scenario.ListGatewaySites() {
 		m.siteShares[site] += 1 / float64(s.scenario.Gateways)
 	}
@@ -96,7 +105,7 @@ func (m *loadModel) start() {
 
 func (m *loadModel) setRate(rate float64) {
 	queries := m.s.scenario.Queries
-	m.rate, m.readRate = rate, rate*(1+queries.LongFraction*float64(queries.LongChunks-1))
+	m.rate, m.readRate = rate, rate*(m.rankedShare+queries.LongFraction*float64(queries.LongChunks-1))
 	m.updateRates()
 	m.startArrivals()
 }
@@ -104,7 +113,7 @@ func (m *loadModel) setRate(rate float64) {
 // updateRates follows the popularity, the newest snapshot and the workers' faults.
 func (m *loadModel) updateRates() {
 	s := m.s
-	m.hotChunks, m.hotVersions, m.holders = m.hotChunks[:0], m.hotVersions[:0], m.holders[:0]
+	m.hotChunks, m.newestChunks, m.hotVersions, m.holders = m.hotChunks[:0], m.newestChunks[:0], m.hotVersions[:0], m.holders[:0]
 	m.refreshVersions(1 + len(m.versionsByRank)/tailRefreshSteps)
 	coldRate := m.readRate
 	for rank := 0; rank < hotChunkCount && m.rate > 0; rank++ {
@@ -112,9 +121,15 @@ func (m *loadModel) updateRates() {
 		if !exists {
 			break
 		}
-		coldRate -= share * m.rate
+		readRate := share * m.rankedShare * m.rate
+		coldRate -= readRate
 		if visible := s.findVisibleChunk(chunk); visible != nil {
-			m.addHotChunk(visible, share*m.rate)
+			m.hotChunks = append(m.hotChunks, m.addHotVersions(visible, readRate, m.getRankedSize(chunk.Size)))
+		}
+	}
+	for _, class := range s.scenario.Queries.Mix {
+		if class.Newest > 0 && m.rate > 0 {
+			m.addNewestChunks(&class)
 		}
 	}
 	for len(m.workers) < len(s.workers) {
@@ -123,7 +138,7 @@ func (m *loadModel) updateRates() {
 	var totalCount float64
 	for index, host := range s.workers {
 		worker := &m.workers[index]
-		worker.capacity, worker.coldShare = math.Inf(1), 0
+		worker.capacity, worker.coldShare, worker.uplink = math.Inf(1), 0, host.Class.GetUplink()*host.getSpeed()
 		if host.Class.QueryCapacity > 0 {
 			worker.capacity = host.Class.QueryCapacity * host.getSpeed()
 		}
@@ -136,19 +151,23 @@ func (m *loadModel) updateRates() {
 		m.workers[index].coldShare /= max(1, totalCount)
 	}
 	m.solveAcceptance(max(0, coldRate))
+	for _, worker := range m.workers {
+		s.recorder.ObserveUplinkUse(worker.offeredBytes * worker.acceptance / worker.uplink)
+	}
 }
 
-func (m *loadModel) addHotChunk(chunk *snapshot.Chunk, readRate float64) {
+// addHotVersions spreads the reads of a chunk over its parts, and returns them for the whole chunk.
+func (m *loadModel) addHotVersions(chunk *snapshot.Chunk, readRate, answerSize float64) hotVersion {
 	versions := m.s.listServedVersions(chunk)
-	m.hotChunks = append(m.hotChunks, hotVersion{version: chunk.Version, readRate: readRate})
 	for _, version := range versions {
 		for _, id := range version.Replicas {
 			if host := m.s.checker.workersByID[id]; host.isServing() {
 				m.holders = append(m.holders, int32(host.Index))
 			}
 		}
-		m.hotVersions = append(m.hotVersions, hotVersion{version.Version, readRate / float64(len(versions)), len(m.holders)})
+		m.hotVersions = append(m.hotVersions, hotVersion{version.Version, readRate / float64(len(versions)), answerSize, len(m.holders)})
 	}
+	return hotVersion{version: chunk.Version, readRate: readRate, answerSize: answerSize}
 }
 
 // listServedVersions returns the parts of a chunk of the newest snapshot, or the chunk itself.
@@ -171,20 +190,19 @@ func (m *loadModel) solveAcceptance(coldRate float64) {
 		}
 		coldAttempts := coldRate * floor * countRounds(floor*coldAcceptance)
 		for index := range m.workers {
-			m.workers[index].offered = coldAttempts * m.workers[index].coldShare
+			worker := &m.workers[index]
+			worker.offered = coldAttempts * worker.coldShare
+			worker.offeredBytes = worker.offered * m.coldSize
 		}
 		holdersStart := 0
 		for _, chunk := range m.hotVersions {
-			m.offerReads(chunk.readRate, m.holders[holdersStart:chunk.holdersEnd])
+			m.offerReads(chunk, m.holders[holdersStart:chunk.holdersEnd])
 			holdersStart = chunk.holdersEnd
 		}
 		hasConverged := true
 		for index := range m.workers {
 			worker := &m.workers[index]
-			acceptance := 1.0
-			if worker.offered > worker.capacity {
-				acceptance = worker.capacity / worker.offered
-			}
+			acceptance := 1 / max(1, worker.offered/worker.capacity, worker.offeredBytes/worker.uplink)
 			hasConverged = hasConverged && math.Abs(acceptance-worker.acceptance) <= tolerance*acceptance
 			worker.acceptance = acceptance
 		}
@@ -196,7 +214,7 @@ func (m *loadModel) solveAcceptance(coldRate float64) {
 
 // offerReads adds the attempts of one chunk's reads to its holders. A gateway tries
 // those at its own site once, and then all of them.
-func (m *loadModel) offerReads(readRate float64, holders []int32) {
+func (m *loadModel) offerReads(chunk hotVersion, holders []int32) {
 	clear(m.siteAcceptances)
 	var acceptanceSum, unservedShare float64
 	for _, index := range holders {
@@ -210,7 +228,8 @@ func (m *loadModel) offerReads(readRate float64, holders []int32) {
 	for _, index := range holders {
 		worker := &m.workers[index]
 		localAttempts := m.siteShares[worker.site] / max(1, m.siteAcceptances[worker.site])
-		worker.offered += readRate * min(retryRounds, localAttempts+unservedShare/acceptanceSum)
+		attempts := chunk.readRate * min(retryRounds, localAttempts+unservedShare/acceptanceSum)
+		worker.offered, worker.offeredBytes = worker.offered+attempts, worker.offeredBytes+attempts*chunk.answerSize
 	}
 }
 

@@ -28,9 +28,12 @@ type query struct {
 	// measures it. priorOutageTime is its value when the current read started or last resumed.
 	outageTime, priorOutageTime time.Duration
 
-	dataset  string
-	from, to int64
-	chunks   []*snapshot.Chunk
+	// responseSize and sendingTime are those of a short query's answer.
+	responseSize int64
+	sendingTime  time.Duration
+	dataset      string
+	from, to     int64
+	chunks       []*snapshot.Chunk
 	// The remaining fields describe the read of chunks[chunkIndex].
 	chunkIndex    int
 	read          *gatewaycore.Read
@@ -73,10 +76,11 @@ func (m *loadModel) scheduleArrival(rate float64, isLong bool) {
 
 func (m *loadModel) startQuery(isLong bool) {
 	s := m.s
-	first, exists := s.catalog.DrawChunk(m.random)
+	drawn, exists := s.catalog.DrawQuery(m.random, func(dataset int) int64 { return s.getServedEnd(s.checker.newest, dataset) })
 	if !exists {
 		return
 	}
+	first := drawn.Chunk
 	gateway := s.gateways[m.random.IntN(len(s.gateways))].process
 	if gateway == nil || gateway.served == nil {
 		s.recorder.AddQuery(report.QueryFailedUnavoidable, isLong, 0)
@@ -84,7 +88,7 @@ func (m *loadModel) startQuery(isLong bool) {
 	}
 	maxDuration := gateway.served.Settings().MaxQueryDuration
 	q := &query{
-		s: s, gateway: gateway, startedAt: s.now, timerAt: timeline.Never, isLong: isLong,
+		s: s, gateway: gateway, startedAt: s.now, timerAt: timeline.Never, isLong: isLong, responseSize: drawn.ResponseSize,
 		deadline: s.now + min(s.scenario.Queries.Timeout, maxDuration),
 		dataset:  s.scenario.Datasets[first.Dataset].Name, from: first.Start, to: first.Start + 1,
 	}
@@ -203,7 +207,7 @@ func (q *query) handleAnswer(a *attempt) {
 			remoteCount = 1
 		}
 		q.s.recorder.AddReads(1, remoteCount)
-		q.finish(report.QuerySucceeded)
+		q.finishAfter(q.s.load.getSendingTime(a.host, q.responseSize))
 		return
 	}
 	// The client's pace determines when the chunk has been read.
@@ -293,6 +297,16 @@ func (q *query) isFailedByForgery(healthy *workerHost) bool {
 	return hasForgery && !hasRefused && q.s.now < q.deadline
 }
 
+// finishAfter ends a short query whose answer takes sendingTime from its first byte to its last.
+func (q *query) finishAfter(sendingTime time.Duration) {
+	outcome := report.QuerySucceeded
+	if timeLeft := max(0, q.deadline-q.s.now); sendingTime > timeLeft {
+		outcome, sendingTime = report.QueryFailedOverload, timeLeft
+	}
+	q.sendingTime = sendingTime
+	q.finish(outcome)
+}
+
 func (q *query) finish(outcome report.QueryOutcome) {
 	q.hasEnded = true
 	for _, a := range q.attempts {
@@ -301,5 +315,5 @@ func (q *query) finish(outcome report.QueryOutcome) {
 	if q.isWrong {
 		outcome = report.QueryWrong
 	}
-	q.s.recorder.AddQuery(outcome, q.isLong, q.s.now-q.startedAt)
+	q.s.recorder.AddQuery(outcome, q.isLong, q.s.now+q.sendingTime-q.startedAt)
 }

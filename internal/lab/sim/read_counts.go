@@ -33,12 +33,17 @@ func (m *loadModel) countHeadReads(gateway *gatewaycore.Core, elapsed time.Durat
 	}
 }
 
-// countTailReads is countHeadReads for the other ranks. elapsed is a whole counting window.
+// countTailReads is countHeadReads for the other ranks and the newest chunks. elapsed is a whole counting window.
 func (m *loadModel) countTailReads(gateway *gatewaycore.Core, elapsed time.Duration) {
+	for _, chunk := range m.newestChunks {
+		if count := new(poissonSampler).drawCount(m.random, chunk.readRate*elapsed.Seconds()/float64(len(m.s.gateways))); count > 0 {
+			gateway.CountReads(chunk.version, count)
+		}
+	}
 	if len(m.versionsByRank) <= headRankCount {
 		return
 	}
-	tailRate := m.rate
+	tailRate := m.rankedShare * m.rate
 	for _, chunk := range m.hotChunks[:min(len(m.hotChunks), headRankCount)] {
 		tailRate -= chunk.readRate
 	}

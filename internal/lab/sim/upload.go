@@ -87,7 +87,7 @@ func (u *upload) sendBytes(object uint32, byteCount int64) {
 	u.remainingBytes -= byteCount
 	s.checker.checkWireBytes(u.peer.host, byteCount)
 	// A piece passes both links at the same time, so the peer's delays only the next one.
-	u.peer.host.uplink.reserve(byteCount, u.peer.host.Class.GetLinkRate(), s.now)
+	u.peer.host.uplink.reserve(byteCount, min(u.peer.host.Class.GetLinkRate(), s.load.getSpareUplink(u.peer.host, minPeerShare)), s.now)
 	s.runAfter(u.latency, func() {
 		u.object = object
 		u.deliverBytes(byteCount)

@@ -69,7 +69,8 @@ func (s *simulation) addWorker(worker scenario.Worker) *workerHost {
 func (h *workerHost) getSpec() *pb.WorkerSpec {
 	return &pb.WorkerSpec{
 		Address: h.Name + ":1", Capacity: h.Class.Capacity, DownloadBudget: h.Class.DownloadBudget, QueryCapacity: h.Class.QueryCapacity,
-		Site: h.s.scenario.Sites[h.Site].Name, UploadLimit: h.Class.DownloadBudget, FeatureLevel: nodeprotocol.FeatureLevel,
+		Site: h.s.scenario.Sites[h.Site].Name, Provider: h.Provider,
+		UploadLimit: min(h.Class.DownloadBudget, cmp.Or(h.Class.Uplink, h.Class.DownloadBudget)), FeatureLevel: nodeprotocol.FeatureLevel,
 	}
 }
 

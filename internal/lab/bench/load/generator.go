@@ -141,10 +141,11 @@ type request struct {
 func (g *Generator) drawRequest(random *rand.Rand, gateway int) (request, bool) {
 	s := g.config.Scenario
 	for range maxDraws {
-		chunk, exists := g.config.Catalog.DrawChunk(random)
+		query, exists := g.config.Catalog.DrawQuery(random, func(dataset int) int64 { return g.config.GetServedEnd(gateway, dataset) })
 		if !exists {
-			break
+			continue
 		}
+		chunk := query.Chunk
 		servedEnd := g.config.GetServedEnd(gateway, chunk.Dataset)
 		if chunk.End > servedEnd {
 			continue
@@ -156,7 +157,7 @@ func (g *Generator) drawRequest(random *rand.Rand, gateway int) (request, bool) 
 			return next, true
 		}
 		object := chunkdata.Object{Chunk: chunk}
-		rowCount := min(object.CountRows(), max(1, s.Queries.ResponseSize/chunkdata.RowSize))
+		rowCount := min(object.CountRows(), max(1, query.ResponseSize/chunkdata.RowSize))
 		firstRow := random.Int64N(object.CountRows() - rowCount + 1)
 		next.from, next.to = object.GetKey(firstRow), object.GetKey(firstRow+rowCount)
 		if random.Float64() < rangedReadShare {
