@@ -31,7 +31,7 @@ type attempt struct {
 	index  int
 	// request is sent unless proof has a Kind.
 	request httpcodec.Request
-	proof   workerapi.ProofRequest
+	proof   workerapi.Request
 	// isShort means that the proof is expected to fit one frame.
 	isShort bool
 	// isDetour is that of workerclient.Target.

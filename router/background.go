@@ -153,10 +153,15 @@ func (b *backgroundRun) cancelAfter(gracePeriod time.Duration, onTimeout func())
 // runExchange completes an attempt that belongs to no read. If ctx ends first, it
 // returns false, and the caller must not use the attempt again.
 func (a *attempt) runExchange(ctx context.Context, pool *workerclient.Pool) bool {
-	group := &attemptGroup{pool: pool, results: make(chan *attempt)}
-	run := group.startRun(a)
+	return (&attemptGroup{pool: pool}).runAttempt(ctx, a)
+}
+
+// runAttempt is attempt.runExchange for a group that has no other attempt.
+func (g *attemptGroup) runAttempt(ctx context.Context, a *attempt) bool {
+	g.results = make(chan *attempt)
+	run := g.startRun(a)
 	select {
-	case <-group.results:
+	case <-g.results:
 		return true
 	case <-ctx.Done():
 		run.cancelAfter(0, nil)

@@ -18,7 +18,7 @@ func (w *worker) configureProtocols(server *http.Server) {
 		if err != nil {
 			return nil
 		}
-		return func(output []byte, request workerapi.ProofRequest) ([]byte, bool) {
+		return func(output []byte, request workerapi.Request) ([]byte, bool) {
 			if w.credentials.CheckRevocation(gateway) != nil {
 				return nil, false
 			}

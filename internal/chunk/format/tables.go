@@ -133,50 +133,72 @@ func ListPublishedTables(file *io.SectionReader) ([]Table, error) {
 // listTables reads up to concurrency local headers at once.
 func listTables(file *io.SectionReader, concurrency int) ([]Table, error) {
 	reader := &directoryReader{source: file}
-	tables, err := readDirectory(reader, file.Size(), concurrency)
-	switch sourceErr := reader.sourceErr.Load(); {
-	case sourceErr != nil:
-		return nil, *sourceErr
-	case err != nil:
-		return nil, fmt.Errorf("%w: %s", ErrInvalidZip, err.Error())
+	contents, err := readDirectory(reader, file.Size())
+	if err != nil {
+		return nil, reader.classifyError(err)
 	}
-	slices.SortFunc(tables, func(a, b Table) int { return strings.Compare(a.Name, b.Name) })
-	return tables, nil
+	var reads errgroup.Group
+	reads.SetLimit(concurrency)
+	for number, member := range contents.tableMembers {
+		reads.Go(func() (err error) {
+			contents.tables[number].Offset, err = locateMember(member, file.Size())
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, reader.classifyError(err)
+	}
+	slices.SortFunc(contents.tables, func(a, b Table) int { return strings.Compare(a.Name, b.Name) })
+	return contents.tables, nil
 }
 
-func readDirectory(file io.ReaderAt, size int64, concurrency int) (tables []Table, _ error) {
+// classifyError returns the failure of the source that has caused err, or else an ErrInvalidZip.
+func (r *directoryReader) classifyError(err error) error {
+	if sourceErr := r.sourceErr.Load(); sourceErr != nil {
+		return *sourceErr
+	}
+	return fmt.Errorf("%w: %s", ErrInvalidZip, err.Error())
+}
+
+// zipDirectory is the central directory of a ZIP chunk.
+type zipDirectory struct {
+	// tables have no Offset, and correspond to tableMembers.
+	tables       []Table
+	tableMembers []*zip.File
+	// indexMembers are by the name of their table.
+	indexMembers map[string]*zip.File
+}
+
+func readDirectory(file io.ReaderAt, size int64) (*zipDirectory, error) {
 	archive, err := zip.NewReader(file, size)
 	if err != nil {
 		return nil, err
 	}
+	d := &zipDirectory{indexMembers: map[string]*zip.File{}}
 	// Tables that overlap would multiply the work of a validation.
 	remainingSize := uint64(size)
 	for _, member := range archive.File {
-		if tables, err = addTable(tables, member.Name); err != nil {
+		// An index follows its table.
+		if name, isIndex := strings.CutSuffix(member.Name, indexExtension); isIndex && d.findTable(name) >= 0 && d.indexMembers[name] == nil {
+			d.indexMembers[name] = member
+		} else if d.tables, err = addTable(d.tables, member.Name); err != nil {
 			return nil, err
+		} else {
+			table := &d.tables[len(d.tables)-1]
+			table.Size, table.Checksum, d.tableMembers = int64(member.CompressedSize64), member.CRC32, append(d.tableMembers, member)
 		}
 		if member.Method != zip.Store || member.Flags&zipEncryptionFlag != 0 || member.CompressedSize64 != member.UncompressedSize64 {
 			return nil, fmt.Errorf("file %q is compressed or encrypted: publish the directory of the tables instead", member.Name)
 		}
-		table := &tables[len(tables)-1]
-		table.Size, table.Checksum = int64(member.CompressedSize64), member.CRC32
 		if member.CompressedSize64 > remainingSize {
 			return nil, newMemberSizeError(member)
 		}
 		remainingSize -= member.CompressedSize64
 	}
-	if len(tables) == 0 {
+	if len(d.tables) == 0 {
 		return nil, errors.New("it has no table")
 	}
-	var reads errgroup.Group
-	reads.SetLimit(concurrency)
-	for index, member := range archive.File {
-		reads.Go(func() (err error) {
-			tables[index].Offset, err = locateMember(member, size)
-			return err
-		})
-	}
-	return tables, reads.Wait()
+	return d, nil
 }
 
 // locateMember reads the local header of a member, and returns the offset of its bytes.
@@ -217,7 +239,7 @@ func validateTables(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string
 		}
 		summaries = append(summaries, table.Summarize(rowCount))
 	}
-	return summaries, nil
+	return summaries, checkIndexes(file)
 }
 
 func validateTable(file *io.SectionReader, spec *pb.ChunkSpec, keyField string) (rowCount int64, _ error) {
@@ -238,6 +260,7 @@ func validateTable(file *io.SectionReader, spec *pb.ChunkSpec, keyField string) 
 
 // readTableSchemas returns the format of each table under the key NAME + tableSeparator,
 // and the type of each Parquet column under that key followed by the column's name.
+// The leader calls it for every new chunk, so it also checks the indexes.
 func readTableSchemas(file *io.SectionReader) (Schema, error) {
 	tables, err := ListTables(file)
 	if err != nil {
@@ -260,7 +283,7 @@ func readTableSchemas(file *io.SectionReader) (Schema, error) {
 			return nil, fmt.Errorf("%w: %s", ErrInvalidZip, schemaSizeMessage)
 		}
 	}
-	return schema, nil
+	return schema, checkIndexes(file)
 }
 
 func describeSchemaKey(key string) string {

@@ -25,7 +25,11 @@ const (
 type job struct {
 	scan  *scan
 	chunk *Chunk
+	// keys are the requested ones of chunk.
+	keys  span
 	share *readAheadShare
+	// consumeBatch, if not nil, replaces output. It gets the rows in the order of the file.
+	consumeBatch func(*batch) error
 	// isCurrent is closed once the output of all earlier jobs has been used.
 	isCurrent chan struct{}
 	// output is closed at the job's end. err and tasks are valid from then on.
@@ -49,10 +53,14 @@ type job struct {
 type task func(*job) error
 
 func (s *scan) newJob(chunk *Chunk, share *readAheadShare) *job {
-	return &job{
+	j := &job{
 		scan: s, chunk: chunk, share: share, buffers: map[*byte][]byte{},
 		isCurrent: make(chan struct{}), output: make(chan *batch, maxQueuedBatchCount), consumed: make(chan struct{}, 1),
 	}
+	if chunk != nil {
+		j.keys = span{max(s.From, chunk.Start), min(s.To, chunk.End)}
+	}
+	return j
 }
 
 func (j *job) runTask(work task) {
@@ -68,9 +76,7 @@ func (j *job) runTask(work task) {
 		j.err = work(j)
 	}
 	if j.err == nil {
-		for _, buffer := range j.buffers {
-			j.freeBytes(buffer)
-		}
+		j.freeAllBytes()
 		j.releaseUnusedMemory()
 	}
 }
@@ -122,7 +128,12 @@ type byteRead struct {
 	offset int64
 }
 
-// readRanges reads concurrently.
+func (r byteRead) fillBuffer(file io.ReaderAt) error {
+	_, err := io.ReadFull(io.NewSectionReader(file, r.offset, int64(len(r.buffer))), r.buffer)
+	return err
+}
+
+// readRanges reads concurrently, unless the file is local.
 func (j *job) readRanges(file *io.SectionReader, reads ...byteRead) error {
 	if len(reads) == 0 {
 		return nil
@@ -131,6 +142,16 @@ func (j *job) readRanges(file *io.SectionReader, reads ...byteRead) error {
 		if read.offset < 0 || int64(len(read.buffer)) > file.Size()-read.offset {
 			return newError(ErrUnsupported, "%d bytes at offset %d exceed the file", len(read.buffer), read.offset)
 		}
+	}
+	if j.scan.isLocal {
+		return j.runBlocking(func() error {
+			for _, read := range reads {
+				if err := read.fillBuffer(file); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
 	return j.runBlocking(func() error {
 		var group errgroup.Group
@@ -141,8 +162,7 @@ func (j *job) readRanges(file *io.SectionReader, reads ...byteRead) error {
 			group.Go(func() error {
 				startedAt := time.Now()
 				defer func() { j.finishRead(int64(len(read.buffer)), time.Since(startedAt)) }()
-				_, err := io.ReadFull(io.NewSectionReader(file, read.offset, int64(len(read.buffer))), read.buffer)
-				return err
+				return read.fillBuffer(file)
 			})
 		}
 		return group.Wait()
@@ -169,6 +189,11 @@ func (j *job) growBatch(rows *batch, byteCount int) error {
 
 // sendBatch passes rows on, and resets them.
 func (j *job) sendBatch(rows *batch, watermark int64) error {
+	if j.consumeBatch != nil {
+		err := j.consumeBatch(rows)
+		rows.data, rows.rows = rows.data[:0], rows.rows[:0]
+		return err
+	}
 	sent, size := *rows, rows.measureSize()
 	*rows, sent.watermark = batch{}, watermark
 	sent.sortRows()

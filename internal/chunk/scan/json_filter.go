@@ -1,12 +1,13 @@
 package scan
 
 import (
-	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 )
@@ -45,6 +46,8 @@ type jsonCondition struct {
 	texts, numbers map[string]bool
 	// nonNumber and nonBoolean point to a value that does not have that type, or are nil.
 	nonNumber, nonBoolean *string
+	// column replaces the members above for the rows of a Parquet table.
+	column *renderedCondition
 }
 
 func newJSONFilter(filter Filter, keyField string) *jsonFilter {
@@ -55,14 +58,14 @@ func newJSONFilter(filter Filter, keyField string) *jsonFilter {
 	}
 	for _, condition := range filter.Conditions {
 		added := jsonCondition{Condition: &condition, field: f.addField(condition.Path...), texts: map[string]bool{}, numbers: map[string]bool{}}
-		for _, value := range condition.Values {
+		for _, value := range condition.listTexts() {
 			added.texts[value] = true
 			if numberPattern.MatchString(value) {
-				added.numbers[string(appendCanonicalNumber(nil, value))] = true
+				added.numbers[string(rows.FormatCanonicalNumber(nil, value))] = true
 			} else {
 				added.nonNumber = &value
 			}
-			if value != "true" && value != "false" {
+			if value != "true" && value != "false" || condition.hasBounds() {
 				added.nonBoolean = &value
 			}
 		}
@@ -130,14 +133,24 @@ func (f *jsonFilter) newMatcher(j *job) (*jsonMatcher, error) {
 
 // addRow appends a row to output, if it is selected.
 func (m *jsonMatcher) addRow(output *batch, row []byte) error {
+	isObject := m.readRow(row)
+	key, err := strconv.ParseInt(string(m.values[m.key.index]), 10, 64)
+	if !isObject || err != nil {
+		return newInvalidRowError(row)
+	}
+	return m.filterRow(output, key, row)
+}
+
+// readRow sets values, and reports whether row is a valid JSON object.
+func (m *jsonMatcher) readRow(row []byte) bool {
 	clear(m.values)
 	m.defect = nil
-	isObject := m.readFields(&m.root, row)
-	key, err := strconv.ParseInt(string(m.values[m.key.index]), 10, 64)
-	switch {
-	case !isObject || err != nil:
-		return newInvalidRowError(row)
-	case key < m.from || key >= m.to:
+	return m.readFields(&m.root, row)
+}
+
+// filterRow follows readRow.
+func (m *jsonMatcher) filterRow(output *batch, key int64, row []byte) error {
+	if key < m.from || key >= m.to {
 		return m.job.chunk.checkKey(key)
 	}
 	for index, field := range m.fields {
@@ -149,9 +162,13 @@ func (m *jsonMatcher) addRow(output *batch, row []byte) error {
 		m.hasRows.Store(true)
 	}
 	// Every condition is evaluated, so that their order does not decide about an error.
-	isSelected := true
+	isSelected, isAlternativeMet := len(m.conditions) == 0, true
 	for index := range m.conditions {
-		isSelected = m.matchCondition(&m.conditions[index]) && isSelected
+		condition := &m.conditions[index]
+		isAlternativeMet = m.matchCondition(condition) && isAlternativeMet
+		if index+1 == len(m.conditions) || m.conditions[index+1].Alternative != condition.Alternative {
+			isSelected, isAlternativeMet = isSelected || isAlternativeMet, true
+		}
 	}
 	if m.defect != nil {
 		return fmt.Errorf("%w, in a row with the key %d", m.defect, key)
@@ -190,29 +207,55 @@ func (m *jsonMatcher) getValue(field *jsonField) []byte {
 	return nullValue
 }
 
-func (m *jsonMatcher) matchCondition(condition *jsonCondition) bool {
+// getOperand returns the value or the element that a condition compares.
+func (m *jsonMatcher) getOperand(condition *jsonCondition) []byte {
 	value := m.getValue(condition.field)
+	switch {
+	case condition.Element == nil || value[0] == 'n':
+		return value
+	case value[0] != '[':
+		m.defect = newError(ErrWrongType, "field %.80q is %.60s, expected a list", condition.field.getName(), value)
+	default:
+		if element := gjson.GetBytes(value, strconv.Itoa(int(*condition.Element))); element.Exists() {
+			return []byte(element.Raw)
+		}
+	}
+	return nullValue
+}
+
+func (m *jsonMatcher) matchCondition(condition *jsonCondition) bool {
+	value := m.getOperand(condition)
 	var mismatch *string
-	switch value[0] {
-	case 'n':
+	switch first := value[0]; {
+	case first == 'n':
 		return condition.MatchesNull
-	case '"':
+	case condition.column != nil:
+		return condition.column.matchJSON(value)
+	case first == '"' && condition.hasBounds():
+		return condition.isWithinBounds(string(rows.DecodeString(value)), strings.Compare)
+	case first == '"':
 		return condition.texts[string(rows.DecodeString(value))]
-	case 't', 'f':
+	case first == 't' || first == 'f':
 		if mismatch = condition.nonBoolean; mismatch == nil {
 			return condition.texts[string(value)]
 		}
-	case '{', '[':
-		m.defect = newError(ErrWrongType, "field %.80q is %.60s, and where compares no lists or objects", condition.field.getName(), value)
+	case first == '{' || first == '[':
+		m.defect = newError(ErrWrongType, "field %.80q is %.60s, and where compares no lists or objects", condition.FormatField(), value)
 		return false
+	case condition.nonNumber != nil:
+		mismatch = condition.nonNumber
+	case condition.hasBounds():
+		return condition.isWithinBounds(string(value), rows.CompareNumbers)
 	default:
-		if mismatch = condition.nonNumber; mismatch == nil {
-			var buffer [32]byte
-			return condition.numbers[string(appendCanonicalNumber(buffer[:0], string(value)))]
-		}
+		var buffer [32]byte
+		return condition.numbers[string(rows.FormatCanonicalNumber(buffer[:], string(value)))]
 	}
-	m.defect = newError(ErrWrongType, "field %.80q is %.60s, which cannot be compared with %.80q", condition.field.getName(), value, *mismatch)
+	m.defect = newError(ErrWrongType, "field %.80q is %.60s, which cannot be compared with %.80q", condition.FormatField(), value, *mismatch)
 	return false
+}
+
+func (c *jsonCondition) isWithinBounds(value string, compare func(a, b string) int) bool {
+	return (c.LowerBound == nil || compare(value, *c.LowerBound) >= 0) && (c.UpperBound == nil || compare(value, *c.UpperBound) < 0)
 }
 
 // measureRow returns the size of the output, with its line feed.
@@ -238,26 +281,4 @@ func (m *jsonMatcher) appendRow(output *batch, row []byte) {
 		separator = ','
 	}
 	output.data = append(output.data, '}')
-}
-
-// appendCanonicalNumber appends a text that is equal for equal numbers: the significant digits and an exponent.
-func appendCanonicalNumber(output []byte, number string) []byte {
-	exponent := 0
-	if index := strings.IndexAny(number, "eE"); index >= 0 {
-		// An exponent that overflows is clamped, far beyond those of numberPattern.
-		parsed, _ := strconv.ParseInt(number[index+1:], 10, 32)
-		number, exponent = number[:index], int(parsed)
-	}
-	digits, isNegative := strings.CutPrefix(number, "-")
-	whole, fraction, _ := strings.Cut(digits, ".")
-	output = append(append(output, whole...), fraction...)
-	significant := bytes.TrimRight(output, "0")
-	exponent += len(output) - len(significant) - len(fraction)
-	if significant = bytes.TrimLeft(significant, "0"); len(significant) == 0 {
-		return nil
-	}
-	if isNegative {
-		significant = append(significant, '-')
-	}
-	return strconv.AppendInt(append(significant, 'e'), int64(exponent), 10)
 }

@@ -41,25 +41,28 @@ func planJSONLines(j *job, source Source) (tasks []task, err error) {
 	}
 	start, end := int64(0), source.File.Size()
 	if from > j.chunk.Start {
-		if start, _, err = searchKey(j, source.File, from, start); err != nil {
+		if start, _, err = searchKey(j, source.File, from, span{start, end}); err != nil {
 			return nil, err
 		}
 	}
 	if to < j.chunk.End {
-		if _, end, err = searchKey(j, source.File, to, start); err != nil {
+		if _, end, err = searchKey(j, source.File, to, span{start, end}); err != nil {
 			return nil, err
 		}
 	}
-	for ; start < end; start += segmentSize {
-		segmentStart, segmentEnd := start, min(start+segmentSize, end)
-		tasks = append(tasks, func(j *job) error { return scanSegment(j, source.File, segmentStart, segmentEnd) })
+	for _, segment := range listSegments(span{start, end}) {
+		tasks = append(tasks, func(j *job) error { return scanSegment(j, source.File, segment.start, segment.end) })
 	}
 	return tasks, nil
 }
 
-// searchKey bisects the file from low on. Rows that start before the resulting low have lower keys than key, and those from high on do not.
-func searchKey(j *job, file *io.SectionReader, key, low int64) (_, high int64, err error) {
-	for high = file.Size(); high-low > min(segmentSize, lineBlockSize) && err == nil; {
+// searchKey bisects some bytes of the file. Rows that start before low have lower keys than key, and those from high on do not.
+func searchKey(j *job, file *io.SectionReader, key int64, bytes span) (low, high int64, err error) {
+	precision := int64(lineBlockSize)
+	if j.scan.isLocal {
+		precision = probeSize
+	}
+	for low, high = bytes.start, bytes.end; high-low > min(segmentSize, precision) && err == nil; {
 		middle, isLower := low+(high-low)/2, false
 		err = readLines(j, file, middle, high, probeSize, func(row []byte) (bool, error) {
 			rowKey, isRow := rows.ReadKey(row, j.scan.KeyField)

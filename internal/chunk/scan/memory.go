@@ -163,6 +163,12 @@ func (j *job) freeBytes(buffer []byte) {
 	}
 }
 
+func (j *job) freeAllBytes() {
+	for _, buffer := range j.buffers {
+		j.freeBytes(buffer)
+	}
+}
+
 // resizeSlice gives a slice of this job the length, and any contents.
 func resizeSlice[T any](j *job, slice *[]T, length int) error {
 	var element T

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 
 	parquet "github.com/parquet-go/parquet-go/format"
 
@@ -26,17 +27,26 @@ type span struct{ start, end int64 }
 
 // appendSpan merges added into the last of spans, if at most maxGap lies between them.
 func appendSpan(spans []span, added span, maxGap int64) []span {
-	if last := len(spans) - 1; last >= 0 && added.start-spans[last].end <= maxGap {
+	if last := len(spans) - 1; last >= 0 && (added.start <= spans[last].end || uint64(added.start-spans[last].end) <= uint64(maxGap)) {
 		spans[last].end = max(spans[last].end, added.end)
 		return spans
 	}
 	return append(spans, added)
 }
 
+// uniteSpans sorts spans, and merges them like appendSpan. It reuses their memory.
+func uniteSpans(spans []span, maxGap int64) []span {
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
+	united := spans[:0]
+	for _, next := range spans {
+		united = appendSpan(united, next, maxGap)
+	}
+	return united
+}
+
 // findSpan returns the index of the first span that ends after position, or len(spans).
 func findSpan(spans []span, position int64) int {
-	index, _ := slices.BinarySearchFunc(spans, position+1, func(s span, end int64) int { return cmp.Compare(s.end, end) })
-	return index
+	return sort.Search(len(spans), func(index int) bool { return spans[index].end > position })
 }
 
 // columnReader reads the bytes of one column in one row group.

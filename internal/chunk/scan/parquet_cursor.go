@@ -154,6 +154,32 @@ func (c *cursor) seekRow(row int64) error {
 	}
 }
 
+// seekElement moves from the first entry of a row to a position in its list of scalars, and reports whether the list reaches it.
+func (c *cursor) seekElement(position uint32) (bool, error) {
+	for range position {
+		c.advance()
+		if repetition, err := c.peekRepetitionLevel(); err != nil || repetition == 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// countEqualValues returns the length of the run that starts at the current entry, within a page that has no nulls.
+func (c *cursor) countEqualValues() int {
+	end := c.position + 1
+	if c.usesDictionary {
+		for end < c.entryCount && c.indexes[end] == c.indexes[c.position] {
+			end++
+		}
+		return end - c.position
+	}
+	for value := c.getValue(); end < c.entryCount && bytes.Equal(c.values.getValue(end), value); {
+		end++
+	}
+	return end - c.position
+}
+
 func (c *cursor) countValues(position, entryCount int) int {
 	if !c.hasNulls {
 		return entryCount

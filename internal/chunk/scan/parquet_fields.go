@@ -71,7 +71,7 @@ func (b *fieldBuilder) buildValue(node format.SchemaNode, definition, repetition
 	annotation := node.GetAnnotation()
 	if len(node.Children) == 0 && node.Type.Valid {
 		column := &field{definitionLevel: definition, repetitionLevel: repetition, firstColumn: len(b.columns), endColumn: len(b.columns) + 1}
-		if column.valueType = newValueType(node); column.valueType == nil {
+		if column.valueType = newValueType(describeColumnType(node)); column.valueType == nil {
 			column.defect = fmt.Errorf("the type %.80s on %s is not supported", annotation, node.Type.V)
 		}
 		b.columns = append(b.columns, column)

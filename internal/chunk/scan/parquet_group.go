@@ -40,24 +40,41 @@ type groupScan struct {
 }
 
 func (g *groupScan) scanGroup() error {
-	g.selection = []span{{0, g.group.NumRows}}
-	var outputColumns []*field
-	for _, output := range g.outputs {
-		outputColumns = append(outputColumns, g.columns[output.firstColumn:output.endColumn]...)
-	}
-	usedColumns := append([]*field{g.key}, outputColumns...)
-	for _, condition := range g.conditions {
+	usedColumns := g.listOutputColumns()
+	for _, condition := range slices.Concat(g.alternatives...) {
 		usedColumns = append(usedColumns, condition.column)
 	}
-	steps := []func() error{func() error { return g.openColumns(usedColumns) }, g.pruneRows, g.reserveColumns}
-	for _, condition := range g.conditions {
-		steps = append(steps, func() error { return g.applyCondition(condition) })
+	if err := g.openColumns(append(usedColumns, g.key)); err != nil {
+		return err
 	}
-	var output batch
-	steps = append(steps,
-		func() error { return g.prefetchColumns(usedColumns[:1+len(outputColumns)]...) },
-		g.readKeys,
-		func() error { return g.writeRows(&output, outputColumns) })
+	var selected []span
+	for _, conditions := range g.alternatives {
+		if g.isExcludedByStatistics(g.group, conditions) {
+			continue
+		}
+		g.selection = []span{{0, g.group.NumRows}}
+		steps := []func() error{func() error { return g.pruneRows(conditions) }, g.reserveColumns}
+		for _, condition := range conditions {
+			steps = append(steps, func() error { return g.applyCondition(condition) })
+		}
+		if err := g.runSteps(steps...); err != nil {
+			return err
+		}
+		selected = uniteSpans(append(selected, g.selection...), 0)
+	}
+	g.selection = selected
+	return g.sendSelection(func() error { return g.prefetchColumns(append(g.listOutputColumns(), g.key)...) }, g.readKeys)
+}
+
+func (p *parquetFile) listOutputColumns() (columns []*field) {
+	for _, output := range p.outputs {
+		columns = append(columns, p.columns[output.firstColumn:output.endColumn]...)
+	}
+	return columns
+}
+
+// runSteps stops once the selection is empty.
+func (g *groupScan) runSteps(steps ...func() error) error {
 	for _, step := range steps {
 		if len(g.selection) == 0 {
 			break
@@ -65,6 +82,15 @@ func (g *groupScan) scanGroup() error {
 		if err := step(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// sendSelection sends the selected rows after steps, which leave their keys in g.keys.
+func (g *groupScan) sendSelection(steps ...func() error) error {
+	var output batch
+	if err := g.runSteps(append(steps, func() error { return g.writeRows(&output, g.listOutputColumns()) })...); err != nil {
+		return err
 	}
 	g.job.usedBytes -= g.listBytes
 	return g.job.sendBatch(&output, g.watermark)
@@ -93,6 +119,9 @@ func (g *groupScan) openColumns(columns []*field) error {
 	}
 	g.readers = make([]*columnReader, len(g.columns))
 	windowSize := min(max(windowBudget/int64(len(columns)), minWindowSize), maxWindowSize)
+	if g.job.scan.isLocal {
+		windowSize = localWindowSize
+	}
 	for _, column := range columns {
 		if g.readers[column.firstColumn] != nil {
 			continue
@@ -155,7 +184,7 @@ func (g *groupScan) prefetchColumns(columns ...*field) error {
 	return g.job.readRanges(g.file, reads...)
 }
 
-// narrowSelection keeps the selected rows for which isKept holds, with the cursor at that row of a column outside any list.
+// narrowSelection keeps the selected rows for which isKept holds, with the cursor at that row. In a list, isKept may advance within the row.
 func (g *groupScan) narrowSelection(column *field, isKept func(*cursor) (bool, error)) error {
 	entries := g.readers[column.firstColumn].newCursor()
 	defer entries.freeBuffers()
@@ -163,7 +192,7 @@ func (g *groupScan) narrowSelection(column *field, isKept func(*cursor) (bool, e
 	visitedCount := 0
 	for _, rows := range g.selection {
 		for row := rows.start; row < rows.end; row++ {
-			if row != entries.nextRow || entries.position == entries.entryCount {
+			if row != entries.nextRow || entries.position == entries.entryCount || column.repetitionLevel > 0 {
 				if err := entries.seekRow(row); err != nil {
 					return err
 				}
@@ -173,7 +202,9 @@ func (g *groupScan) narrowSelection(column *field, isKept func(*cursor) (bool, e
 			} else if isMatch {
 				kept = appendSpan(kept, span{row, row + 1}, 0)
 			}
-			entries.advance()
+			if column.repetitionLevel == 0 {
+				entries.advance()
+			}
 			if visitedCount++; visitedCount%yieldRowCount == 0 {
 				if err := g.chargeLists(cap(kept)); err != nil {
 					return err
@@ -199,23 +230,30 @@ func (g *groupScan) applyCondition(condition *columnCondition) error {
 	if err := g.prefetchColumns(condition.column); err != nil {
 		return err
 	}
-	// dictionaryMatches has the result for each value of the dictionary.
-	var dictionaryMatches []bool
+	// dictionaryMatches has the result for each value of the dictionary, once a row has had it.
+	const unknown, mismatch, match = 0, 1, 2
+	var dictionaryMatches []uint8
 	return g.narrowSelection(condition.column, func(entries *cursor) (bool, error) {
-		switch {
-		case entries.isNull():
+		switch hasElement, err := entries.seekElement(condition.element); {
+		case err != nil:
+			return false, err
+		case !hasElement || entries.isNull():
 			return condition.matchesNull, nil
 		case !entries.usesDictionary:
-			return condition.values[string(entries.getValue())], nil
+			return condition.matchValue(entries.getValue()), nil
 		case dictionaryMatches == nil:
 			if err := resizeSlice(g.job, &dictionaryMatches, entries.dictionary.count); err != nil {
 				return false, err
 			}
-			for index := range dictionaryMatches {
-				dictionaryMatches[index] = condition.values[string(entries.dictionary.getValue(index))]
+			clear(dictionaryMatches)
+		}
+		result := &dictionaryMatches[entries.indexes[entries.valueIndex]]
+		if *result == unknown {
+			if *result = mismatch; condition.matchValue(entries.getValue()) {
+				*result = match
 			}
 		}
-		return dictionaryMatches[entries.indexes[entries.valueIndex]], nil
+		return *result == match, nil
 	})
 }
 

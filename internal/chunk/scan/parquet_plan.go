@@ -23,21 +23,14 @@ var tailSize int64 = 64 << 10
 type parquetFile struct {
 	file    *io.SectionReader
 	footer  *format.Footer
+	root    *field
 	columns []*field
 	key     *field
 	// keyRange has the requested keys.
-	keyRange   span
-	conditions []*columnCondition
-	outputs    []*field
-}
-
-// columnCondition is a Condition in the encoding of its column.
-type columnCondition struct {
-	column      *field
-	values      map[string]bool
-	matchesNull bool
-	// sorted has the values in the column's order, if it has one.
-	sorted [][]byte
+	keyRange span
+	// alternatives has one without conditions for a filter that has none.
+	alternatives [][]*columnCondition
+	outputs      []*field
 }
 
 // tailReader answers the reads of a file's end from memory.
@@ -60,7 +53,7 @@ func planParquet(j *job, file *io.SectionReader) ([]task, error) {
 		return nil, err
 	}
 	// A file without rows need not have any column.
-	if !slices.ContainsFunc(p.footer.RowGroups, func(group format.RowGroup) bool { return group.NumRows != 0 }) {
+	if !p.hasRows() {
 		return nil, nil
 	}
 	if err := j.addMemory(j.scan.estimateResolvedMemory()); err != nil {
@@ -94,6 +87,10 @@ func planParquet(j *job, file *io.SectionReader) ([]task, error) {
 	return tasks, nil
 }
 
+func (p *parquetFile) hasRows() bool {
+	return slices.ContainsFunc(p.footer.RowGroups, func(group format.RowGroup) bool { return group.NumRows != 0 })
+}
+
 // groupPlan has the bounds of a row group's keys, or the extreme keys if they are unknown.
 type groupPlan struct {
 	index                 int
@@ -122,7 +119,8 @@ func (p *parquetFile) listGroups(j *job) (groups []*groupPlan, err error) {
 		if group.NumRows < 0 || group.NumRows > math.MaxInt32 || len(group.Columns) != len(p.columns) {
 			return nil, newError(ErrUnsupported, "row group %d has %d rows and %d of %d columns", index, group.NumRows, len(group.Columns), len(p.columns))
 		}
-		if p.isExcludedByStatistics(group) {
+		mayMatch := func(conditions []*columnCondition) bool { return !p.isExcludedByStatistics(group, conditions) }
+		if !slices.ContainsFunc(p.alternatives, mayMatch) {
 			continue
 		}
 		plan := &groupPlan{index: index}
@@ -169,7 +167,7 @@ func openParquet(j *job, file *io.SectionReader) (*parquetFile, format.SchemaNod
 func (p *parquetFile) resolveFilter(schema format.SchemaNode, filter Filter, keyField string) error {
 	var builder fieldBuilder
 	root := builder.buildStruct(schema, 0, 0)
-	p.columns = builder.columns
+	p.root, p.columns = root, builder.columns
 	keyIndex := p.footer.FindKeyColumn(keyField)
 	if keyIndex < 0 || keyIndex >= len(p.columns) || p.columns[keyIndex].defect != nil {
 		return newError(ErrUnsupported, "it has no single numeric column %q", keyField)
@@ -188,6 +186,7 @@ func (p *parquetFile) resolveFilter(schema format.SchemaNode, filter Filter, key
 		}
 		p.outputs = append(p.outputs, output)
 	}
+	p.alternatives = make([][]*columnCondition, filter.countAlternatives())
 	for _, condition := range filter.Conditions {
 		column, err := root.findField(condition.Path...)
 		if err != nil {
@@ -197,31 +196,7 @@ func (p *parquetFile) resolveFilter(schema format.SchemaNode, filter Filter, key
 		if err != nil {
 			return err
 		}
-		p.conditions = append(p.conditions, converted)
+		p.alternatives[condition.Alternative] = append(p.alternatives[condition.Alternative], converted)
 	}
 	return nil
-}
-
-func convertCondition(condition *Condition, column *field) (*columnCondition, error) {
-	t := column.valueType
-	if t == nil {
-		return nil, newError(ErrWrongType, "field %.80q is a list, map or struct, which where does not compare", condition.getName())
-	}
-	converted := &columnCondition{column: column, values: map[string]bool{}, matchesNull: condition.MatchesNull}
-	for _, text := range condition.Values {
-		if t.parse == nil {
-			return nil, newError(ErrWrongType, "field %.80q has the type %s, which where does not compare", condition.getName(), t.name)
-		}
-		values, isValid := t.parse(text)
-		if !isValid {
-			return nil, newError(ErrWrongType, "field %.80q has the type %s, which cannot hold %.80q: expected a value such as %s", condition.getName(), t.name, text, t.example)
-		}
-		for _, value := range values {
-			converted.values[string(value)], converted.sorted = true, append(converted.sorted, value)
-		}
-	}
-	if t.compare != nil {
-		slices.SortFunc(converted.sorted, t.compare)
-	}
-	return converted, nil
 }

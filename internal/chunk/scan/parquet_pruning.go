@@ -72,7 +72,10 @@ func (p *parquetFile) decodeKeyBounds(lowest, highest []byte) (lowestKey, highes
 func (c *columnCondition) mayMatchBetween(lowest, highest []byte) bool {
 	t := c.column.valueType
 	if !t.isValidBound(lowest) || !t.isValidBound(highest) || t.compare(lowest, highest) > 0 {
-		return len(c.sorted) > 0
+		return len(c.sorted) > 0 || c.order != nil
+	}
+	if c.order != nil {
+		return (c.lowerBound == nil || t.isWithinMaximum(*c.lowerBound, highest)) && (c.upperBound == nil || t.compare(lowest, *c.upperBound) < 0)
 	}
 	index, _ := slices.BinarySearchFunc(c.sorted, lowest, t.compare)
 	return index < len(c.sorted) && t.isWithinMaximum(c.sorted[index], highest)
@@ -84,8 +87,8 @@ func (t *valueType) isWithinMaximum(value, highest []byte) bool {
 	return t.compare(value, highest) <= 0 || isBinary && bytes.HasPrefix(value, highest)
 }
 
-func (p *parquetFile) isExcludedByStatistics(group *format.RowGroup) bool {
-	return slices.ContainsFunc(p.conditions, func(condition *columnCondition) bool {
+func (p *parquetFile) isExcludedByStatistics(group *format.RowGroup, conditions []*columnCondition) bool {
+	return slices.ContainsFunc(conditions, func(condition *columnCondition) bool {
 		// polars, which states no version, has taken a page's minimum for equal to any longer value that starts with it.
 		if condition.column.valueType.physical == parquet.ByteArray && p.footer.GetWriterName() == "Polars" {
 			return false
@@ -131,7 +134,7 @@ func (c *columnReader) newOffsetIndexRead() indexRead {
 }
 
 // pruneRows narrows the selection by the Bloom filters and page indexes of the filter's columns.
-func (g *groupScan) pruneRows() error {
+func (g *groupScan) pruneRows(conditions []*columnCondition) error {
 	var indexes []indexRead
 	addPageIndex := func(column *columnReader, mayMatchBetween func(lowest, highest []byte) bool) {
 		lowest, highest := g.getBounds(g.group, column.field)
@@ -147,13 +150,14 @@ func (g *groupScan) pruneRows() error {
 			return highestKey >= g.keyRange.start && lowestKey < g.keyRange.end
 		})
 	}
-	for _, condition := range g.conditions {
+	for _, condition := range conditions {
 		if condition.matchesNull || condition.column.valueType.compare == nil {
 			continue
 		}
 		column := g.readers[condition.column.firstColumn]
 		addPageIndex(column, condition.mayMatchBetween)
-		if metadata := &column.metadata.MetaData; int64(metadata.BloomFilterLength) < metadata.TotalCompressedSize && g.isBloomFilterComplete(metadata) {
+		metadata := &column.metadata.MetaData
+		if condition.order == nil && int64(metadata.BloomFilterLength) < metadata.TotalCompressedSize && g.isBloomFilterComplete(metadata) {
 			indexes = append(indexes, indexRead{metadata.BloomFilterOffset, metadata.BloomFilterLength, func(data []byte) error {
 				if isExcludedByBloomFilter(data, condition.sorted) {
 					g.selection = nil

@@ -20,6 +20,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file converts the values of Parquet's types to JSON, and from the text of a condition.
@@ -37,8 +38,9 @@ var fixedSizes = map[parquet.Type]int{parquet.Boolean: 1, parquet.Int32: 4, parq
 
 // valueType describes the values of a column.
 type valueType struct {
-	name     string
-	physical parquet.Type
+	description *pb.ColumnType
+	name        string
+	physical    parquet.Type
 	// size is zero if values differ in length.
 	size       int
 	appendJSON func(output, value []byte) ([]byte, error)
@@ -57,14 +59,18 @@ type valueType struct {
 	usesSignBit bool
 }
 
+func describeColumnType(element format.SchemaNode) *pb.ColumnType {
+	return &pb.ColumnType{Physical: int32(element.Type.V), Length: element.TypeLength.V, Annotation: element.GetAnnotation()}
+}
+
 // newValueType returns nil for an unsupported type.
-func newValueType(element format.SchemaNode) *valueType {
-	annotation := element.GetAnnotation()
-	t := &valueType{name: cmp.Or(annotation, element.Type.V.String()), physical: element.Type.V, size: fixedSizes[element.Type.V]}
+func newValueType(description *pb.ColumnType) *valueType {
+	annotation, physical := description.GetAnnotation(), parquet.Type(description.GetPhysical())
+	t := &valueType{description: description, name: cmp.Or(annotation, physical.String()), physical: physical, size: fixedSizes[physical]}
 	isInteger := t.physical == parquet.Int32 || t.physical == parquet.Int64
 	isBinary := t.physical == parquet.ByteArray || t.physical == parquet.FixedLenByteArray
 	if t.physical == parquet.FixedLenByteArray {
-		if t.size = int(element.TypeLength.V); t.size <= 0 {
+		if t.size = int(description.GetLength()); t.size <= 0 {
 			return nil
 		}
 	}
@@ -112,6 +118,26 @@ func newValueType(element format.SchemaNode) *valueType {
 		return nil
 	}
 	return t
+}
+
+// getOrder returns the order of values for a range, or nil if the type has none. NaN exceeds every number, as in SQL.
+func (t *valueType) getOrder() func(a, b []byte) int {
+	switch {
+	case t.compare != nil:
+		return t.compare
+	case t.parse == nil || t.physical == parquet.Boolean:
+		return nil
+	case t.physical == parquet.Float || t.physical == parquet.Double:
+		return func(a, b []byte) int { return cmp.Compare(-decodeFloat(b), -decodeFloat(a)) }
+	case t.isDecimal || strings.HasPrefix(t.name, "INT("):
+		return func(a, b []byte) int {
+			// An invalid decimal has no text, and so equals zero. The output of its row fails.
+			aText, _ := t.appendJSON(nil, a)
+			bText, _ := t.appendJSON(nil, b)
+			return rows.CompareNumbers(string(aText), string(bText))
+		}
+	}
+	return bytes.Compare
 }
 
 // decodeSigned takes 4 or 8 bytes.

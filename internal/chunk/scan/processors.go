@@ -54,6 +54,15 @@ func NewProcessors(processorCount int) *Processors {
 	return p
 }
 
+// RunInTurn calls work once it is the turn of client, and holds one processor until work returns.
+func (p *Processors) RunInTurn(ctx context.Context, client string, isShort bool, work func() error) error {
+	if err := p.acquire(ctx, client, isShort); err != nil {
+		return err
+	}
+	defer p.release()
+	return work()
+}
+
 func (p *Processors) acquire(ctx context.Context, client string, isShort bool) error {
 	if err := ctx.Err(); err != nil {
 		return err

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 )
 
@@ -31,6 +33,8 @@ type Chunk struct {
 	Start, End int64
 	// Open is called once for each pass, concurrently with other chunks' calls. ctx governs the Source.
 	Open func(ctx context.Context) (Source, error)
+	// ScanIndex, if not nil, is tried before Open.
+	ScanIndex ScanIndexFunc
 }
 
 // Source is the file of a Chunk. Its reads must be safe for concurrent use.
@@ -58,9 +62,11 @@ type Request struct {
 	Resources
 	Filter
 	// Chunks are in key order, and overlap [From, To). They are iterated once for each pass.
-	Chunks   iter.Seq[Chunk]
-	From, To int64
-	KeyField string
+	Chunks iter.Seq[Chunk]
+	// IndexedChunkCount counts those with ScanIndex.
+	IndexedChunkCount int
+	From, To          int64
+	KeyField          string
 	// QueuedTime is how long the query has waited for its start. It counts toward the timeout for memory.
 	QueuedTime time.Duration
 	// Write receives the answer in pieces of bounded size. isLast is set in the call that completes the answer, which may have none.
@@ -76,6 +82,10 @@ type scan struct {
 	required   requiredMemory
 	cpuTime    atomic.Int64
 	jsonFilter *jsonFilter
+	// isLocal means that a small read is cheap.
+	isLocal bool
+	// openSlots limits the calls of Chunk.Open, which may read.
+	openSlots *semaphore.Weighted
 	// waitedTime sums the waits for required memory.
 	waitedTime atomic.Int64
 
@@ -96,6 +106,7 @@ var errFieldsFound = errors.New("every field has occurred")
 func Run(ctx context.Context, request Request) error {
 	s := &scan{Request: &request, jsonFilter: newJSONFilter(request.Filter, request.KeyField), lastKey: request.From}
 	firstKey := request.From
+	s.openSlots = semaphore.NewWeighted(maxPlanCount)
 	s.waitedTime.Store(int64(request.QueuedTime))
 	s.required.queue = s.Budget.GetQueue(s.getTotalScope())
 	defer s.setMinimum(0)
@@ -197,8 +208,11 @@ func (s *scan) startJobs(steps chan<- step) {
 		if chunk.End <= s.From {
 			continue // An earlier pass has written its rows.
 		}
-		if plans = append(plans, startJob(&chunk, planShare, planChunk)); len(plans) == maxPlanCount {
-			startOldestPlan()
+		if plans = append(plans, startJob(&chunk, planShare, planChunk)); len(plans) == s.getPlanCount() {
+			// Requests to indexes are combined only if they start together.
+			for keptCount := max(len(plans)*3/4, maxPlanCount-1); len(plans) > keptCount; {
+				startOldestPlan()
+			}
 		}
 	}
 	for len(plans) > 0 {
@@ -208,22 +222,36 @@ func (s *scan) startJobs(steps chan<- step) {
 
 // planChunk sets the job's tasks. Each ends with a batch, and the last one with the watermark math.MaxInt64.
 func planChunk(j *job) (err error) {
-	var source Source
-	if err = j.runBlocking(func() error { source, err = j.chunk.Open(j.scan.ctx); return err }); err != nil {
-		return err
+	if j.chunk.ScanIndex != nil {
+		if j.tasks, err = planIndexScan(j); !errors.Is(err, ErrNeedsPages) {
+			return err
+		}
 	}
-	if source.IsParquet {
-		j.tasks, err = planParquet(j, source.File)
-	} else {
-		j.tasks, err = planJSONLines(j, source)
-	}
+	j.tasks, err = planPages(j)
 	return err
 }
 
-// getKeyRange returns the requested keys of the job's chunk.
-func (j *job) getKeyRange() (from, to int64) {
-	return max(j.scan.From, j.chunk.Start), min(j.scan.To, j.chunk.End)
+func planPages(j *job) ([]task, error) {
+	var source Source
+	err := j.runBlocking(func() (err error) {
+		if err := j.scan.openSlots.Acquire(j.scan.ctx, 1); err != nil {
+			return err
+		}
+		defer j.scan.openSlots.Release(1)
+		source, err = j.chunk.Open(j.scan.ctx)
+		return err
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case source.IsParquet:
+		return planParquet(j, source.File)
+	}
+	return planJSONLines(j, source)
 }
+
+// getKeyRange returns the requested keys of the job's chunk.
+func (j *job) getKeyRange() (from, to int64) { return j.keys.start, j.keys.end }
 
 // checkKey refuses a row that no key range would return. Earlier releases have published such files.
 func (c *Chunk) checkKey(key int64) error {

@@ -6,6 +6,7 @@
 //	GET  /v1/versions/{id}                       the version's bytes, for a peer that checks their SHA-256; supports HEAD and one Range
 //	GET  /v1/versions/{id}/checksum?start=&end=  the big-endian CRC-32 of the bytes [start, end), which continues that in seed
 //	POST /v1/versions/{id}/query?from=&to=       the answer of the worker's engine to the request body
+//	POST /v1/scans?targets=                      a pb.ScanAnswer for each target, to the pb.ScanRequest in the body
 //	GET  /v1/inventory                           the IDs of the held versions, 8 big-endian bytes each
 //	GET  /healthz                                200; the reachability probe
 //
@@ -23,16 +24,22 @@ import (
 
 // Paths and query parameters.
 const (
-	VersionPrefix = "/v1/versions/"
-	QuerySuffix   = "/query"
-	InventoryPath = "/v1/inventory"
-	ProbePath     = "/healthz"
+	VersionPrefix   = "/v1/versions/"
+	ProofSuffix     = "/proof"
+	RowsProofSuffix = "/rows-proof"
+	ChecksumSuffix  = "/checksum"
+	QuerySuffix     = "/query"
+	InventoryPath   = "/v1/inventory"
+	ProbePath       = "/healthz"
 	// A probe with PaddingField gets a body of PaddingSize bytes, which a link that drops large packets does not deliver.
 	PaddingField = "Chunksched-Padding"
 	PaddingSize  = 2 << 10
 
-	FromParameter = "from"
-	ToParameter   = "to"
+	StartParameter = "start"
+	EndParameter   = "end"
+	SeedParameter  = "seed"
+	FromParameter  = "from"
+	ToParameter    = "to"
 	// KeyFieldParameter is the dataset's key field, in an engine query. The worker passes it to the engine.
 	KeyFieldParameter = "key_field"
 )

@@ -59,7 +59,7 @@ type call struct {
 	response           httpcodec.Response
 }
 
-func (c *call) SendProofRequest(request workerapi.ProofRequest) error {
+func (c *call) SendProofRequest(request workerapi.Request) error {
 	c.isSent = true
 	c.multiplexer.sendRequest(c.slot, request)
 	return nil

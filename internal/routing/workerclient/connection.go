@@ -125,7 +125,7 @@ func (c *Connection) Send(request *httpcodec.Request) error {
 }
 
 // SendProofRequest is Send for a proven read.
-func (c *Connection) SendProofRequest(request workerapi.ProofRequest) error {
+func (c *Connection) SendProofRequest(request workerapi.Request) error {
 	return c.Send(&httpcodec.Request{Method: http.MethodGet, URI: request.GetPath()})
 }
 

@@ -12,7 +12,7 @@ import (
 // Exchange carries one request. It is a *Connection, which documents the methods, or, only
 // for a Target with IsShort, a slot of a shared connection. It must not be used after Release.
 type Exchange interface {
-	SendProofRequest(request workerapi.ProofRequest) error
+	SendProofRequest(request workerapi.Request) error
 	SetDeadline(deadline time.Time)
 	AbortOnCancel(ctx context.Context)
 	StopWatching() bool

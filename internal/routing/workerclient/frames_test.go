@@ -43,7 +43,7 @@ type framesFixture struct {
 
 func registerFrames(server *http.Server) {
 	frames.Register(server, func(*tls.ConnectionState) frames.InlineFunc {
-		return func(output []byte, request workerapi.ProofRequest) ([]byte, bool) {
+		return func(output []byte, request workerapi.Request) ([]byte, bool) {
 			return append(output, formatBody(request.From, request.To)...), request.Version == inlineVersion
 		}
 	})
@@ -89,7 +89,7 @@ func (f *framesFixture) sendRequest(version uint64, from, to int64) workerclient
 	receiver := make(exchangeReceiver, 1)
 	f.AddWaiter(f.target, &workerclient.Waiter{Receiver: receiver})
 	exchange := <-receiver
-	assert.NoError(f.t, exchange.SendProofRequest(workerapi.ProofRequest{Kind: workerapi.RowsProof, Version: version, From: from, To: to}))
+	assert.NoError(f.t, exchange.SendProofRequest(workerapi.Request{Kind: workerapi.RowsProof, Version: version, From: from, To: to}))
 	return exchange
 }
 
@@ -185,9 +185,9 @@ func TestInvalidAnswerEndsTheConnection(t *testing.T) {
 func TestInvalidRequestEndsTheConnection(t *testing.T) {
 	f := startFrames(t, registerFrames)
 	f.clientTLS.NextProtos = []string{frames.Protocol}
-	blocked := workerapi.ProofRequest{Kind: workerapi.RowsProof, Version: blockedVersion}
+	blocked := workerapi.Request{Kind: workerapi.RowsProof, Version: blockedVersion}
 	for name, requests := range map[string][]byte{
-		"slot out of range": frames.AppendRequest(nil, frames.SlotCount, blocked), "unknown kind": frames.AppendRequest(nil, 0, workerapi.ProofRequest{Kind: 9}),
+		"slot out of range": frames.AppendRequest(nil, frames.SlotCount, blocked), "unknown kind": frames.AppendRequest(nil, 0, workerapi.Request{Kind: 9}),
 		"slot in use": frames.AppendRequest(frames.AppendRequest(nil, 0, blocked), 0, blocked),
 	} {
 		connection, err := tls.Dial("tcp", f.target.Address, f.clientTLS)

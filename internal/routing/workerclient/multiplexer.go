@@ -56,7 +56,7 @@ func (m *multiplexer) hasCalls() bool {
 	return len(m.freeSlots) < frames.SlotCount
 }
 
-func (m *multiplexer) sendRequest(slot uint8, request workerapi.ProofRequest) {
+func (m *multiplexer) sendRequest(slot uint8, request workerapi.Request) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.unsent = frames.AppendRequest(m.unsent, slot, request)
@@ -94,7 +94,7 @@ func (m *multiplexer) abandonCall(abandoned *call) {
 	case m.calls[abandoned.slot] != abandoned:
 	case abandoned.isSent && !m.isClosed:
 		m.calls[abandoned.slot] = abandonedCall
-		m.unsent = frames.AppendRequest(m.unsent, abandoned.slot, workerapi.ProofRequest{})
+		m.unsent = frames.AppendRequest(m.unsent, abandoned.slot, workerapi.Request{})
 		m.flushRequests()
 	default:
 		m.freeSlot(abandoned.slot)

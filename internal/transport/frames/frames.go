@@ -31,7 +31,7 @@ const (
 )
 
 // AppendRequest encodes a cancellation if request is the zero value.
-func AppendRequest(output []byte, slot uint8, request workerapi.ProofRequest) []byte {
+func AppendRequest(output []byte, slot uint8, request workerapi.Request) []byte {
 	output = append(output, slot, byte(request.Kind))
 	for _, value := range [...]uint64{request.Version, uint64(request.From), uint64(request.To), uint64(request.ResumeOffset)} {
 		output = binary.BigEndian.AppendUint64(output, value)
@@ -39,10 +39,10 @@ func AppendRequest(output []byte, slot uint8, request workerapi.ProofRequest) []
 	return output
 }
 
-func decodeRequest(data []byte) (slot uint8, request workerapi.ProofRequest, isValid bool) {
+func decodeRequest(data []byte) (slot uint8, request workerapi.Request, isValid bool) {
 	decode := binary.BigEndian.Uint64
-	request = workerapi.ProofRequest{
-		Kind: workerapi.ProofKind(data[1]), Version: decode(data[2:]),
+	request = workerapi.Request{
+		Kind: workerapi.RequestKind(data[1]), Version: decode(data[2:]),
 		From: int64(decode(data[10:])), To: int64(decode(data[18:])), ResumeOffset: int64(decode(data[26:])),
 	}
 	return data[0], request, data[0] < SlotCount && request.Kind <= workerapi.RowsProof

@@ -28,7 +28,7 @@ type bufferedAnswer struct {
 	frame []byte
 }
 
-func (c *serverConnection) callHandler(ctx context.Context, cancel context.CancelFunc, request workerapi.ProofRequest) (answer *bufferedAnswer) {
+func (c *serverConnection) callHandler(ctx context.Context, cancel context.CancelFunc, request workerapi.Request) (answer *bufferedAnswer) {
 	answer = bufferedAnswers.Get().(*bufferedAnswer)
 	answer.ctx, answer.cancel = ctx, cancel
 	defer func() {

@@ -24,7 +24,7 @@ var outputBuffers = sync.Pool{New: func() any { return new(outputBuffer) }}
 
 // InlineFunc appends the body of a successful answer, of at most MaxBodySize bytes. It runs on the
 // connection's reading goroutine, so it returns false instead of waiting for anything, or of failing.
-type InlineFunc func(output []byte, request workerapi.ProofRequest) (extended []byte, isAnswered bool)
+type InlineFunc func(output []byte, request workerapi.Request) (extended []byte, isAnswered bool)
 
 // Register lets server, which must have a TLSConfig, accept Protocol. Its Handler gets each request that is not
 // answered inline, as the equivalent GET. accept returns a connection's InlineFunc, or nil to close the connection.
@@ -98,7 +98,7 @@ func (c *serverConnection) serveBatch(ctx context.Context, input []byte) (isVali
 }
 
 // serveRequest appends the answer, or starts the handler that will send it.
-func (c *serverConnection) serveRequest(ctx context.Context, output []byte, slot uint8, request workerapi.ProofRequest) []byte {
+func (c *serverConnection) serveRequest(ctx context.Context, output []byte, slot uint8, request workerapi.Request) []byte {
 	if request.Kind == 0 {
 		if cancel := c.running[slot].Swap(nil); cancel != nil {
 			(*cancel)()
@@ -120,7 +120,7 @@ func (c *serverConnection) serveRequest(ctx context.Context, output []byte, slot
 	return output
 }
 
-func (c *serverConnection) startHandler(ctx context.Context, slot uint8, request workerapi.ProofRequest) {
+func (c *serverConnection) startHandler(ctx context.Context, slot uint8, request workerapi.Request) {
 	ctx, cancel := context.WithCancel(ctx)
 	c.running[slot].Store(&cancel)
 	c.handlerCount.Add(1)

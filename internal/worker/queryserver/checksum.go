@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
 	"net/http"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -33,25 +32,17 @@ func newChecksumTable() *checksumTable {
 }
 
 // serveChecksum finishes its pass even if the caller has left, so that a repeated request succeeds.
-func (t *checksumTable) serveChecksum(response *response, pin *chunkstore.Pin) error {
-	rawQuery := response.request.URL.RawQuery
-	start, end, err := parseRange(rawQuery, workerapi.StartParameter, workerapi.EndParameter)
-	if err != nil {
-		return err
-	}
-	seed, err := parseInteger(rawQuery, workerapi.SeedParameter)
-	if err != nil {
-		return err
-	}
-	if start < 0 || end > pin.Size() || seed < 0 || seed > math.MaxUint32 {
-		return newStatusError(http.StatusBadRequest, "range [%d, %d) is outside the size %d, or seed %d is no CRC-32", start, end, pin.Size(), seed)
+func (t *checksumTable) serveChecksum(response *response, pin *chunkstore.Pin, request workerapi.Request) error {
+	start, end, seed := request.From, request.To, request.Seed
+	if start < 0 || end > pin.Size() {
+		return newStatusError(http.StatusBadRequest, "range [%d, %d) is outside the size %d", start, end, pin.Size())
 	}
 	key := fmt.Sprintf("%s %d %d %d", pin.Path(), start, end, seed)
 	result, err, _ := t.reads.Do(key, func() (any, error) {
 		if checksum, isCached := t.cached.Get(key); isCached {
 			return checksum, nil
 		}
-		checksum, err := computeChecksum(pin, start, end, uint32(seed))
+		checksum, err := computeChecksum(pin, start, end, seed)
 		if err == nil {
 			t.cached.Add(key, checksum)
 		}

@@ -62,26 +62,22 @@ func (e *engine) buildURL(path, keyField string, version uint64, from, to int64)
 	return target.String()
 }
 
-func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, version uint64) error {
+func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, request workerapi.Request) error {
 	if s.engine == nil {
 		return newStatusError(workerapi.StatusNoEngine, "the worker was started without --engine-url")
 	}
 	if response.isPeer() {
 		return newStatusError(http.StatusForbidden, "a worker cannot run engine queries")
 	}
-	from, to, err := parseRange(response.request.URL.RawQuery, workerapi.FromParameter, workerapi.ToParameter)
-	if err != nil {
-		return err
-	}
 	body, err := readQuery(response)
 	if err != nil {
 		return err
 	}
-	keyField := response.request.URL.Query().Get(workerapi.KeyFieldParameter)
 	ctx, cancel := response.newContext()
 	defer cancel()
 	output := newVerifiedWriter(response, func() error { return pin.Verify(ctx) })
-	return output.finish(s.engine.runQuery(ctx, s.engine.buildURL(pin.Path(), keyField, version, from, to), body, response, output))
+	target := s.engine.buildURL(pin.Path(), request.KeyField, request.Version, request.From, request.To)
+	return output.finish(s.engine.runQuery(ctx, target, body, response, output))
 }
 
 // sendQuery repeats a request once if it fails on a reused connection, which the

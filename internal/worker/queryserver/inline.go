@@ -9,7 +9,7 @@ import (
 
 // AnswerInline is the frames.InlineFunc for an authorized gateway. It answers only from the page cache, and only
 // while no read waits for a limit. ServeHTTP gets all other requests, and so does all queueing and error handling.
-func (s *Server) AnswerInline(output []byte, request workerapi.ProofRequest) ([]byte, bool) {
+func (s *Server) AnswerInline(output []byte, request workerapi.Request) ([]byte, bool) {
 	uploadLimiter := s.uploadLimiter.Load()
 	body := inlineBody{output: output, maxSize: frames.MaxBodySize}
 	if uploadLimiter != nil {

@@ -16,14 +16,14 @@ import (
 	"github.com/fathom-archive/chunksched/internal/worker/queryserver"
 )
 
-var shortRequest = workerapi.ProofRequest{Kind: workerapi.RowsProof, Version: 1, From: 500, To: 540}
+var shortRequest = workerapi.Request{Kind: workerapi.RowsProof, Version: 1, From: 500, To: 540}
 
-func (f fixture) fetchOverHTTP(request workerapi.ProofRequest) (status int, body string) {
+func (f fixture) fetchOverHTTP(request workerapi.Request) (status int, body string) {
 	recorder := f.sendRequest(http.MethodGet, strings.TrimPrefix(request.GetPath(), workerapi.VersionPrefix), "")
 	return recorder.Code, recorder.Body.String()
 }
 
-func (f fixture) isAnsweredInline(request workerapi.ProofRequest) bool {
+func (f fixture) isAnsweredInline(request workerapi.Request) bool {
 	_, isAnswered := f.AnswerInline(nil, request)
 	return isAnswered
 }
@@ -33,7 +33,7 @@ func TestInlineAnswersEqualThoseOverHTTP(t *testing.T) {
 	// Only the top of the tree of 20 MB is in the process's memory.
 	f := newFixture(t, queryserver.Config{}, generateRows(0, 200000))
 	assert.False(t, f.isAnsweredInline(shortRequest), "opening the copy can block")
-	for _, request := range []workerapi.ProofRequest{
+	for _, request := range []workerapi.Request{
 		shortRequest, {Kind: workerapi.RowsProof, Version: 1, From: 500, To: 540, ResumeOffset: 520 * rowSize},
 		{Kind: workerapi.RowsProof, Version: 1, From: 199990, To: 1 << 30}, {Kind: workerapi.BytesProof, Version: 1, From: 1e7, To: 1e7 + 50000},
 	} {
@@ -42,7 +42,7 @@ func TestInlineAnswersEqualThoseOverHTTP(t *testing.T) {
 		require.True(t, isAnswered, "%+v", request)
 		assert.Equal(t, "prefix"+expected, string(actual))
 	}
-	for _, request := range []workerapi.ProofRequest{
+	for _, request := range []workerapi.Request{
 		{Kind: workerapi.BytesProof, Version: 2, To: 1}, {Kind: workerapi.BytesProof, Version: 1, From: -1, To: 1}, {Kind: workerapi.BytesProof, Version: 1, To: 64 << 10},
 		{Kind: workerapi.RowsProof, Version: 1, From: 2, To: 1}, {Kind: workerapi.RowsProof, Version: 1, From: 500, To: 540, ResumeOffset: -1},
 	} {

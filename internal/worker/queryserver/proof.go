@@ -30,23 +30,7 @@ func (r *response) startProof(size int64) (hasBody bool, err error) {
 	return r.describeBody(nil, size), nil
 }
 
-func serveProof(response *response, pin *chunkstore.Pin, request workerapi.ProofRequest) (err error) {
-	rawQuery := response.request.URL.RawQuery
-	if request.Kind == workerapi.BytesProof {
-		request.From, request.To, err = parseRange(rawQuery, workerapi.StartParameter, workerapi.EndParameter)
-	} else {
-		request.From, request.To, err = parseRange(rawQuery, workerapi.FromParameter, workerapi.ToParameter)
-		if _, isResumed := findParameter(rawQuery, workerapi.StartParameter); err == nil && isResumed {
-			request.ResumeOffset, err = parseInteger(rawQuery, workerapi.StartParameter)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return sendProof(response.request.Context(), response, pin, request)
-}
-
-func sendProof(ctx context.Context, output proofOutput, pin *chunkstore.Pin, request workerapi.ProofRequest) error {
+func sendProof(ctx context.Context, output proofOutput, pin *chunkstore.Pin, request workerapi.Request) error {
 	index := pin.Index()
 	switch {
 	case request.From > request.To:

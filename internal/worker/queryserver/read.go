@@ -66,35 +66,3 @@ func parseByteRange(text string, size int64) (start, end int64, ok bool) {
 		return int64(first), min(int64(last), size-1) + 1, firstErr == nil && lastErr == nil && first <= last
 	}
 }
-
-func parseRange(rawQuery, startName, endName string) (start, end int64, err error) {
-	start, err = parseInteger(rawQuery, startName)
-	if err != nil {
-		return 0, 0, err
-	}
-	end, err = parseInteger(rawQuery, endName)
-	if err == nil && start > end {
-		err = newStatusError(http.StatusBadRequest, "%s %d is above %s %d", startName, start, endName, end)
-	}
-	return start, end, err
-}
-
-func parseInteger(rawQuery, name string) (int64, error) {
-	text, _ := findParameter(rawQuery, name)
-	value, err := strconv.ParseInt(text, 10, 64)
-	if err != nil {
-		return 0, newStatusError(http.StatusBadRequest, "invalid %s %q: expected a 64-bit integer", name, text)
-	}
-	return value, nil
-}
-
-// findParameter avoids the map of url.ParseQuery. The protocol's values are integers, which have no escapes.
-func findParameter(rawQuery, name string) (value string, isFound bool) {
-	for pair := range strings.SplitSeq(rawQuery, "&") {
-		key, value, _ := strings.Cut(pair, "=")
-		if key == name {
-			return value, true
-		}
-	}
-	return "", false
-}

@@ -7,9 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +51,7 @@ type Server struct {
 	counters      counters
 	responses     responseTable
 	checksums     *checksumTable
+	scans         *scanTable
 	startedAt     time.Time
 }
 
@@ -71,7 +69,7 @@ func newStatusError(status int, format string, arguments ...any) error {
 
 // New returns a Server, or an error that names the invalid part of config.
 func New(config Config) (*Server, error) {
-	server := &Server{config: config, checksums: newChecksumTable(), startedAt: time.Now()}
+	server := &Server{config: config, checksums: newChecksumTable(), scans: newScanTable(), startedAt: time.Now()}
 	if config.UploadLimit < 0 || config.QueryCapacity < 0 {
 		return nil, fmt.Errorf("upload limit %g and query capacity %g must not be negative", config.UploadLimit, config.QueryCapacity)
 	}
@@ -96,29 +94,34 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	response := &response{server: s, writer: writer, request: request, status: http.StatusOK}
-	version, err := s.serveVersion(response)
+	decoded, err := workerapi.DecodeRequest(request.Method, request.URL)
+	if err == nil {
+		err = s.serveRequest(response, decoded)
+	} else {
+		err = newStatusError(http.StatusBadRequest, "%v", err)
+	}
 	if err == nil {
 		response.sendHeader()
 		return
 	}
+	s.recordFailure(decoded.Version, err)
+	response.sendError(err)
+}
+
+func (s *Server) recordFailure(version uint64, err error) {
 	if errors.Is(err, chunkstore.ErrCorrupt) && s.config.OnCorrupt != nil {
 		s.config.OnCorrupt(version, err)
 	}
 	if !errors.Is(err, errTooLong) {
 		s.counters.failures.Add(1)
 	}
-	response.sendError(err)
 }
 
-func (s *Server) serveVersion(response *response) (version uint64, err error) {
+func (s *Server) serveRequest(response *response, decoded workerapi.Request) error {
 	request := response.request
-	version, suffix, err := parseRoute(request)
-	if err != nil {
-		return 0, err
-	}
 	s.counters.requests.Add(1)
 	if request.Header[workerapi.StaleGatewayField] != nil {
-		return version, newStatusError(workerapi.StatusStaleGateway, "the gateway is isolated, or its snapshot is older than grace_window")
+		return newStatusError(workerapi.StatusStaleGateway, "the gateway is isolated, or its snapshot is older than grace_window")
 	}
 	if s.config.GetCaller != nil {
 		response.caller = s.config.GetCaller(request)
@@ -126,60 +129,36 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 	if response.isGateway() {
 		response.gateway = getGatewayID(response.caller.Name, request)
 	}
-	response.isEngineQuery = suffix == workerapi.QuerySuffix
+	response.isEngineQuery = decoded.Kind == workerapi.EngineQuery
 	if s.queryLimiter != nil && response.isGateway() {
 		if err := s.queryLimiter.admitQuery(request.Context(), response.gateway); err != nil {
-			return version, err
+			return err
 		}
 	}
 	// A later deadline would undo a preemption.
 	response.startDeadline()
 	if err := response.admitResponse(); err != nil {
-		return version, err
+		return err
 	}
 	defer response.releaseMemory()
-	if suffix == workerapi.InventoryPath {
-		return 0, s.serveInventory(response)
+	switch decoded.Kind {
+	case workerapi.Inventory:
+		return s.serveInventory(response)
+	case workerapi.Scan:
+		return s.serveScans(response, decoded.Targets)
 	}
-	pin, err := s.config.Store.Pin(version)
+	pin, err := s.config.Store.Pin(decoded.Version)
 	if err != nil {
-		return version, err
+		return err
 	}
 	defer pin.Release()
-	switch suffix {
-	case workerapi.ProofSuffix:
-		return version, serveProof(response, pin, workerapi.ProofRequest{Kind: workerapi.BytesProof, Version: version})
-	case workerapi.RowsProofSuffix:
-		return version, serveProof(response, pin, workerapi.ProofRequest{Kind: workerapi.RowsProof, Version: version})
-	case workerapi.ChecksumSuffix:
-		return version, s.checksums.serveChecksum(response, pin)
-	case workerapi.QuerySuffix:
-		return version, s.serveEngineQuery(response, pin, version)
-	default:
-		return version, serveBytes(response, pin)
+	switch decoded.Kind {
+	case workerapi.BytesProof, workerapi.RowsProof:
+		return sendProof(request.Context(), response, pin, decoded)
+	case workerapi.Checksum:
+		return s.checksums.serveChecksum(response, pin, decoded)
+	case workerapi.EngineQuery:
+		return s.serveEngineQuery(response, pin, decoded)
 	}
-}
-
-var routeSuffixes = []string{"", workerapi.ProofSuffix, workerapi.RowsProofSuffix, workerapi.ChecksumSuffix, workerapi.QuerySuffix}
-
-func parseRoute(request *http.Request) (version uint64, suffix string, err error) {
-	if request.URL.Path == workerapi.InventoryPath {
-		return 0, workerapi.InventoryPath, nil
-	}
-	id, hasPrefix := strings.CutPrefix(request.URL.Path, workerapi.VersionPrefix)
-	if index := strings.IndexByte(id, '/'); index >= 0 {
-		id, suffix = id[:index], id[index:]
-	}
-	version, err = strconv.ParseUint(id, 10, 64)
-	if !hasPrefix || err != nil || !slices.Contains(routeSuffixes, suffix) {
-		return 0, "", newStatusError(http.StatusBadRequest, "invalid path %q", request.URL.Path)
-	}
-	isAllowed := request.Method == http.MethodGet || request.Method == http.MethodHead
-	if suffix == workerapi.QuerySuffix {
-		isAllowed = request.Method == http.MethodPost
-	}
-	if !isAllowed {
-		return 0, "", newStatusError(http.StatusBadRequest, "method %s is not valid for %q", request.Method, request.URL.Path)
-	}
-	return version, suffix, nil
+	return serveBytes(response, pin)
 }

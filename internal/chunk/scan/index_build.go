@@ -1,0 +1,151 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
+	"github.com/fathom-archive/chunksched/internal/chunk/index"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxHeaderFieldCount limits the fields that an index's header describes. A filter on another one reads pages.
+const maxHeaderFieldCount = 1024
+
+// buildPieceRowCount divides large row groups among the processors. Tests lower it.
+var buildPieceRowCount int64 = 128 << 10
+
+// builtPiece is the part of an index.Table that one task has read.
+type builtPiece struct {
+	index.Table
+	// fields is used only for JSON Lines.
+	fields fieldSummary
+}
+
+// BuildIndex returns the index of a table for fields, which are results of ParseField. checksum is the table's CRC-32.
+// It uses all processors, and about 100 bytes of memory for each row.
+func BuildIndex(ctx context.Context, source Source, checksum uint32, keyField string, fields []Condition) ([]byte, error) {
+	processorCount := runtime.GOMAXPROCS(0)
+	table, err := openLocalTable(ctx, Resources{
+		Processors: NewProcessors(2 * processorCount), Budget: new(memorybudget.Budget), MaxCPUTime: math.MaxInt64,
+		RequiredScopes: []memorybudget.Scope{{Description: "an index", Limit: (processorCount + 1) * MaxJobMemory}},
+	}, source, keyField)
+	defer table.closeTable()
+	if err != nil {
+		return nil, err
+	}
+	header := &pb.IndexHeader{TableSize: source.File.Size(), TableChecksum: checksum, IsParquet: source.IsParquet, KeyField: keyField}
+	for _, field := range fields {
+		header.Indexes = append(header.Indexes, &pb.FieldIndex{Path: field.Path, Element: field.Element})
+	}
+	if len(table.groups) > 0 {
+		if err := table.parquet.checkIndexedFields(fields); err != nil {
+			return nil, err
+		}
+		table.parquet.keyRange = span{math.MinInt64, math.MaxInt64}
+		header.RowGroupCount, header.Fields = int64(len(table.groups)), table.parquet.describeFields()
+	}
+	pieces, tasks := table.planBuild(fields)
+	if err := table.runPieces(tasks, processorCount); err != nil {
+		return nil, err
+	}
+	var whole builtPiece
+	rowCount := 0
+	for _, piece := range pieces {
+		rowCount += len(piece.Rows)
+	}
+	whole.Rows, whole.ValueHashes = make([]index.RowSummary, 0, rowCount), make([]uint64, 0, rowCount*len(fields))
+	for _, piece := range pieces {
+		whole.Rows, whole.ValueHashes = append(whole.Rows, piece.Rows...), append(whole.ValueHashes, piece.ValueHashes...)
+		whole.fields.addSummary(&piece.fields)
+		*piece = builtPiece{}
+	}
+	if !source.IsParquet {
+		header.Fields = whole.fields.describeFields(int64(rowCount))
+	}
+	return index.Build(header, whole.Table)
+}
+
+// planBuild returns tasks that fill the pieces, both in the order of the file.
+func (t *localTable) planBuild(fields []Condition) (pieces []*builtPiece, tasks []task) {
+	addPiece := func(readRows func(*job, keyedRowVisitor) error) {
+		piece := &builtPiece{}
+		pieces, tasks = append(pieces, piece), append(tasks, func(j *job) error {
+			hasher := newValueHasher(fields, t.scan.KeyField)
+			return readRows(j, func(key int64, row []byte) (err error) {
+				if t.parquet == nil {
+					piece.fields.addObject(row, key, int64(len(piece.Rows)), 1)
+				}
+				piece.Rows = append(piece.Rows, index.RowSummary{Key: key, Size: int64(len(row)), Hash: sha256.Sum256(row)})
+				piece.ValueHashes, err = hasher.appendHashes(piece.ValueHashes, row)
+				return err
+			})
+		})
+	}
+	if t.parquet == nil {
+		for _, segment := range listSegments(span{0, t.source.File.Size()}) {
+			addPiece(func(j *job, visit keyedRowVisitor) error { return t.visitSegment(j, segment, visit) })
+		}
+	}
+	for _, group := range t.groups {
+		rowCount := t.parquet.footer.RowGroups[group.index].NumRows
+		for start := int64(0); start < rowCount; start += buildPieceRowCount {
+			addPiece(func(j *job, visit keyedRowVisitor) error {
+				g, err := t.startGroupScan(j, group.index, visit)
+				if err != nil {
+					return err
+				}
+				g.selection = []span{{start, min(start+buildPieceRowCount, rowCount)}}
+				return g.sendSelection(func() error { return g.prefetchColumns(g.key) }, g.readKeys)
+			})
+		}
+	}
+	return pieces, tasks
+}
+
+// checkIndexedFields refuses a field that no condition could look up.
+func (p *parquetFile) checkIndexedFields(fields []Condition) error {
+	for _, field := range fields {
+		operand, err := p.root.findField(field.Path...)
+		var converted *columnCondition
+		if err == nil {
+			converted, err = convertCondition(&field, operand)
+		}
+		if err == nil && converted.column.valueType.parse == nil {
+			err = newError(ErrWrongType, "where does not compare the type %s", converted.column.valueType.name)
+		}
+		if err != nil {
+			return fmt.Errorf("the index of field %.80q: %w", field.FormatField(), err)
+		}
+	}
+	return nil
+}
+
+// describeFields lists the fields outside lists, the outer ones first.
+func (p *parquetFile) describeFields() (described []*pb.TableField) {
+	var fields []*field
+	addChildren := func(parent *field, path []string) {
+		for _, child := range parent.children[:min(len(parent.children), maxHeaderFieldCount-len(fields))] {
+			description := &pb.TableField{Path: append(slices.Clip(path), child.name), IsList: child.element != nil}
+			if scalar := cmp.Or(child.element, child); scalar.valueType != nil {
+				description.Type = scalar.valueType.description
+			}
+			for _, group := range p.footer.RowGroups {
+				for _, column := range group.Columns[min(child.firstColumn, len(group.Columns)):min(child.endColumn, len(group.Columns))] {
+					description.StoredSize += column.MetaData.TotalCompressedSize
+				}
+			}
+			fields, described = append(fields, child), append(described, description)
+		}
+	}
+	addChildren(p.root, nil)
+	for number := 0; number < len(fields); number++ {
+		addChildren(fields[number], described[number].Path)
+	}
+	return described
+}
