@@ -17,6 +17,13 @@ func (w *workspace) openCluster(config localcluster.Config) (cluster *localclust
 	if config.Settings == nil {
 		config.Settings = map[string]string{"cycle": "100ms"}
 	}
+	getEnvironment := config.GetEnvironment
+	config.GetEnvironment = func(member *localcluster.Node) []string {
+		if getEnvironment == nil {
+			return w.listCacheVariables()
+		}
+		return append(w.listCacheVariables(), getEnvironment(member)...)
+	}
 	cluster, err := localcluster.Open(config)
 	require.NoError(w.t, err)
 	w.t.Cleanup(func() { require.NoError(w.t, cluster.Close()) })

@@ -61,6 +61,15 @@ type workspace struct {
 	environment []string
 	// binary is the chunksched that commands run. Empty selects this tree's.
 	binary string
+	// usesCache gives the gateways their default cache. Most tests need each read to reach a worker.
+	usesCache bool
+}
+
+func (w workspace) listCacheVariables() []string {
+	if w.usesCache {
+		return nil
+	}
+	return []string{"CHUNKSCHED_CACHE_SIZE=0"}
 }
 
 func newWorkspace(t *testing.T) workspace {
@@ -75,7 +84,7 @@ func (w workspace) getPath(elements ...string) string {
 func (w workspace) newCommand(ctx context.Context, argv ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	command.Dir = w.directory
-	command.Env = append([]string{"HOME=" + w.directory, "TMPDIR=" + w.directory}, w.environment...)
+	command.Env = slices.Concat([]string{"HOME=" + w.directory, "TMPDIR=" + w.directory}, w.listCacheVariables(), w.environment)
 	return command
 }
 

@@ -60,7 +60,7 @@ func (s *replicaStream) FailRead(err error) {
 		return
 	}
 	if errors.Is(err, gatewaycore.ErrDeadline) {
-		s.err = s.newTimeoutError()
+		s.err = s.query.newTimeoutError()
 		return
 	}
 	details := map[string]string{}

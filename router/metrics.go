@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fathom-archive/chunksched/internal/routing/blockcache"
 	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 )
 
@@ -77,6 +78,9 @@ func (r *Router) newMetrics() (*metrics, error) {
 	addGauge("ejected_workers", "Workers that this gateway tries last.", func() float64 { return float64(r.selector.EjectedCount()) })
 	addGauge("hedge_delay_seconds", "Time without an answer after which a read is hedged.", func() float64 { return r.selector.HedgeDelay().Seconds() })
 
+	if r.cache != nil {
+		collectors = append(collectors, newCacheCollectors(prefix, r.cache)...)
+	}
 	if r.config.Registerer == nil {
 		return m, nil
 	}
@@ -88,6 +92,34 @@ func (r *Router) newMetrics() (*metrics, error) {
 		return nil, fmt.Errorf("register the router's metrics: %w", err)
 	}
 	return m, nil
+}
+
+func newCacheCollectors(prefix string, cache *blockcache.Cache) (collectors []prometheus.Collector) {
+	type statistics = blockcache.Statistics
+	addCounter := func(name, help string, labels prometheus.Labels, getValue func(statistics) int64) {
+		options := prometheus.CounterOpts{Name: prefix + name, Help: help, ConstLabels: labels}
+		collectors = append(collectors, prometheus.NewCounterFunc(options, func() float64 {
+			return float64(getValue(cache.GetStatistics()))
+		}))
+	}
+	for result, getValue := range map[string]func(statistics) int64{
+		"hit":    func(s statistics) int64 { return s.Hits },
+		"merged": func(s statistics) int64 { return s.Merges },
+		"miss":   func(s statistics) int64 { return s.Misses },
+	} {
+		const help = "Reads that the cache answered, that shared another's fetch, or that started one."
+		addCounter("cache_reads_total", help, prometheus.Labels{"result": result}, getValue)
+	}
+	addCounter("cache_bypasses_total", "Reads that went on without the cache, because its memory was in use.", nil,
+		func(s statistics) int64 { return s.Bypasses })
+	addCounter("cache_returned_bytes_total", "Bytes that readers took from the cache.", nil,
+		func(s statistics) int64 { return s.ReturnedBytes })
+	addCounter("cache_fetched_bytes_total", "Bytes that the cache took from workers.", nil,
+		func(s statistics) int64 { return s.FetchedBytes })
+	options := prometheus.GaugeOpts{Name: prefix + "cache_bytes", Help: "Memory that the cache uses."}
+	return append(collectors, prometheus.NewGaugeFunc(options, func() float64 {
+		return float64(cache.GetStatistics().Size)
+	}))
 }
 
 func (r *Router) logInvalidProof(worker *Worker, chunk *Chunk, err error) {

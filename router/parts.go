@@ -15,13 +15,13 @@ import (
 // openProven opens the bytes or the rows of a chunk, from its replicas or its parts.
 func (q *Query) openProven(ctx context.Context, chunk *Chunk, target readTarget) (answerStream, error) {
 	if q.snapshot.RetainedParts(chunk) == nil {
-		return q.openStream(ctx, chunk, target)
+		return q.openBlocks(ctx, chunk, target)
 	}
 	if q.snapshot.Parts(chunk) != nil && !hasWholeCopies(q.router.selector.Snapshot(), chunk) {
 		q.router.reads.countRead(chunk.Version)
 		return q.openParts(ctx, chunk, target, true)
 	}
-	stream, err := q.openStream(ctx, chunk, target)
+	stream, err := q.openBlocks(ctx, chunk, target)
 	return newFallbackStream(stream, err, func(error) (answerStream, error) { return q.openParts(ctx, chunk, target, false) })
 }
 
@@ -31,7 +31,7 @@ func (q *Query) openParts(ctx context.Context, chunk *Chunk, target readTarget, 
 		if mayReadWhole {
 			return q.openPiece(ctx, chunk, part, targets[part])
 		}
-		return q.openStream(ctx, part, targets[part].inPart)
+		return q.openBlocks(ctx, part, targets[part].inPart)
 	}
 	if len(selected) == 1 {
 		return openPart(ctx, selected[0])
@@ -84,15 +84,15 @@ func selectParts(parts []*Chunk, target readTarget) (selected []*Chunk, targets 
 // openPiece opens the piece of an answer that one part has. Retired parts are not repaired, and whole copies can be lost too.
 func (q *Query) openPiece(ctx context.Context, whole, part *Chunk, target partTarget) (answerStream, error) {
 	if hasWholeCopies(q.router.selector.Snapshot(), whole) {
-		stream, err := q.openStream(ctx, whole, target.inWhole)
-		return newFallbackStream(stream, err, func(error) (answerStream, error) { return q.openStream(ctx, part, target.inPart) })
+		stream, err := q.openBlocks(ctx, whole, target.inWhole)
+		return newFallbackStream(stream, err, func(error) (answerStream, error) { return q.openBlocks(ctx, part, target.inPart) })
 	}
-	stream, err := q.openStream(ctx, part, target.inPart)
+	stream, err := q.openBlocks(ctx, part, target.inPart)
 	return newFallbackStream(stream, err, func(cause error) (answerStream, error) {
 		if len(q.rankReplicas(whole)) == 0 {
 			return nil, fmt.Errorf("%w (a part of version %d)", cause, whole.Version)
 		}
-		return q.openStream(ctx, whole, target.inWhole)
+		return q.openBlocks(ctx, whole, target.inWhole)
 	})
 }
 

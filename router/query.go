@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/routing/blockcache"
 	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 )
@@ -31,6 +32,8 @@ type pin struct {
 	rank time.Duration
 	// asOf is the argument of IncludeReplicasOf, or zero.
 	asOf uint64
+	// cache is nil if the router has none, or after BypassCache.
+	cache *blockcache.Cache
 }
 
 // Pin starts a query on the router's current snapshot. If minSnapshot is not
@@ -75,7 +78,10 @@ func (r *Router) pinSnapshot(ctx context.Context, minSnapshot uint64, allowStale
 	if view.IsLostNumber(minSnapshot) {
 		return nil, fmt.Errorf("%w %d: discard what was read from it, and start again from snapshot %d", ErrSnapshotLost, minSnapshot, view.Snapshot.Number())
 	}
-	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: isStale, allowStale: allowStale, rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
+	return &Query{pin: pin{
+		router: r, snapshot: view.Snapshot, stale: isStale, allowStale: allowStale, cache: r.cache,
+		rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration,
+	}}, nil
 }
 
 // MaxQueryDuration returns the setting max_query_duration of the newest snapshot.

@@ -52,7 +52,7 @@ func (q *Query) RunWithRestart(ctx context.Context, run func(*Query) error) erro
 		if current, err = q.router.pinSnapshot(ctx, current.snapshot.Number()+1, q.allowStale); err != nil {
 			return err
 		}
-		current.rank, current.deadline = q.rank, min(current.deadline, q.deadline)
+		current.cache, current.rank, current.deadline = q.cache, q.rank, min(current.deadline, q.deadline)
 	}
 	return run(current)
 }

@@ -4,7 +4,8 @@
 // query calls Pin, looks chunks up in the pinned snapshot, and opens them. The
 // Reader of a chunk chooses a replica, hedges and fails over, also in
 // mid-stream, and returns io.EOF only after the complete answer. It verifies bytes
-// and rows against the chunk's root before it returns them.
+// and rows against the chunk's root before it returns them. Queries share those
+// through a cache, whose key is that root.
 package router
 
 import (
@@ -21,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/routing/blockcache"
 	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/routing/snapshotfile"
 	"github.com/fathom-archive/chunksched/internal/routing/workerclient"
@@ -60,6 +62,8 @@ type Config struct {
 	// MaxIdleConnections limits the pool of connections to all workers. Zero
 	// selects DefaultMaxIdleConnections.
 	MaxIdleConnections int
+	// CacheSize limits the memory for verified blocks, in bytes. Zero selects DefaultCacheSize, and NoCache none.
+	CacheSize int64
 	// Site is the region of this gateway. Reads prefer the workers that have the same. It may be empty.
 	Site string
 	// RelayListenAddress, if not empty, is the host:port on which the router relays other nodes' connections to workers.
@@ -82,9 +86,11 @@ type Router struct {
 	suspension *suspensionDetector
 	selector   *gatewaycore.Selector
 	pool       *workerclient.Pool
-	metrics    *metrics
-	reads      readCounter
-	served     servedCounter
+	// cache is nil for NoCache.
+	cache   *blockcache.Cache
+	metrics *metrics
+	reads   readCounter
+	served  servedCounter
 	// dialer is complete before the first view that has a snapshot.
 	dialer workerdial.Dialer
 	// relays is the last list in a heartbeat, or nil.
@@ -129,6 +135,9 @@ func New(config Config) (*Router, error) {
 		return nil, fmt.Errorf("invalid limit of %d idle connections: expected a positive number", config.MaxIdleConnections)
 	}
 	r := &Router{config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(), invalidProofLog: rate.Sometimes{Interval: time.Second}}
+	if config.CacheSize >= 0 {
+		r.cache = blockcache.New(cmp.Or(config.CacheSize, DefaultCacheSize))
+	}
 	r.suspension = newSuspensionDetector(r.startedAt)
 	var err error
 	if r.storedClusterID, err = loadClusterID(config.DataDirectory); err != nil {

@@ -82,8 +82,8 @@ func (s *replicaStream) closeStream() {
 func (s *replicaStream) Read(buffer []byte) (int, error) {
 	for s.err == nil {
 		byteCount, err := s.transfer.readAnswer(buffer)
-		// A voter's bytes reach the caller only through its agreementStream.
-		if s.offset == 0 && byteCount > 0 && s.target.operator == "" && !s.query.tryStartAnswer() {
+		// A voter's bytes reach the caller only through its agreementStream, and shared ones through a cachedStream.
+		if s.offset == 0 && byteCount > 0 && s.target.operator == "" && !s.target.isShared && !s.query.tryStartAnswer() {
 			s.err = gatewaycore.ErrRestart
 			break
 		}
@@ -187,11 +187,11 @@ func classifyTransferError(err error) gatewaycore.Outcome {
 // checkQueryEnd returns an error once the query's deadline has passed or the caller has cancelled it.
 func (s *replicaStream) checkQueryEnd(now time.Duration) error {
 	if now >= s.query.deadline {
-		return s.newTimeoutError()
+		return s.query.newTimeoutError()
 	}
 	return s.ctx.Err()
 }
 
-func (s *replicaStream) newTimeoutError() error {
-	return fmt.Errorf("%w of %s", ErrQueryTimeout, s.query.snapshot.Settings().MaxQueryDuration)
+func (q *Query) newTimeoutError() error {
+	return fmt.Errorf("%w of %s", ErrQueryTimeout, q.snapshot.Settings().MaxQueryDuration)
 }

@@ -24,7 +24,7 @@ func (s *subscription) handleEvent(event func(now time.Duration)) {
 	// A report that this event sends must count as later than any suspension so far.
 	s.suspension.measureSuspension(s.published.Load().View, now)
 	// Any event may send a report, whose window must have its own reads.
-	s.reads.drainCounts(s.core.CountReads)
+	s.reads.drainCounts(s.core.CountDemand)
 	event(now)
 	s.timer.Reset(s.core.NextDeadline() - getTime())
 	s.publishView()
@@ -109,12 +109,16 @@ type readCounter struct {
 }
 
 func (c *readCounter) countRead(version uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.counter.Add(version, 1)
+	c.addDemand(version, gatewaycore.Demand{ReadCount: 1})
 }
 
-func (c *readCounter) drainCounts(add func(version uint64, readCount uint32)) {
+func (c *readCounter) addDemand(version uint64, demand gatewaycore.Demand) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.counter.Add(version, demand)
+}
+
+func (c *readCounter) drainCounts(add func(version uint64, demand gatewaycore.Demand)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.counter.Drain(add)

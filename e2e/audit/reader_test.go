@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // slowClient has a small receive buffer, so that its pauses reach the gateway.
@@ -41,6 +43,7 @@ func (c *cluster) newRequest(ctx context.Context, r *read, path string) *http.Re
 	if !r.RequiresLease {
 		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&allow_stale=true", "&")
 	}
+	testenv.DrawCacheBypass(request)
 	if r.Kind == readBytes {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", r.From, r.To-1))
 	}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/childprocess"
 	"github.com/fathom-archive/chunksched/internal/base/ports"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/origin/origintest"
 )
 
@@ -272,6 +273,7 @@ func (c *cluster) sendRequest(url, byteRange, requestBody string) (responseHead,
 		method = http.MethodPost
 	}
 	request, _ := http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(requestBody))
+	testenv.DrawCacheBypass(request)
 	if byteRange != "" {
 		request.Header.Set("Range", byteRange)
 	}

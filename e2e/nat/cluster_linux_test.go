@@ -102,7 +102,7 @@ func (c *cluster) startWorker(machine *host, name, flags string) *node {
 
 func (c *cluster) startGateway(machine *host, name, flags string) *node {
 	address := fmt.Sprint(machine.address, ":", 8000+len(c.nodes))
-	gateway := c.startNode(machine, "gateway", name, "--public-metrics --listen "+address+" "+flags)
+	gateway := c.startNode(machine, "gateway", name, "--cache-size 0 --public-metrics --listen "+address+" "+flags)
 	gateway.address = address
 	return gateway
 }

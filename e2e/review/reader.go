@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 const (
@@ -85,6 +87,7 @@ func sendRead(ctx context.Context, client *http.Client, location string, read *r
 	if err != nil {
 		return err
 	}
+	testenv.DrawCacheBypass(request)
 	if read.Kind == "bytes" {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", read.From, read.To-1))
 	}

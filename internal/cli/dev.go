@@ -31,6 +31,8 @@ type devOptions struct {
 	workerCount, gatewayCount uint
 	worker                    localcluster.NodeSpec
 	assignments, sites        []string
+	// cacheSize is that of gateway.Config.
+	cacheSize int64
 }
 
 func newDevCommand() *cobra.Command {
@@ -60,6 +62,8 @@ even with an empty data_dir:
 	flags.UintVar(&options.gatewayCount, "gateways", 2, "number `N` of gateways")
 	addParsedFlag(flags, &options.worker.Capacity, parsePositiveSize, "capacity", "10GB", "`SIZE` of the chunks that each worker may store")
 	addParsedFlag(flags, &options.worker.DownloadBudget, parsePositiveRate, "download-budget", "200MB/s", "download `RATE` of each worker")
+	addParsedFlag(flags, &options.cacheSize, parseCacheSize, "cache-size", "",
+		"`SIZE` of each gateway's cache; 0 turns it off (default: that of gateway)")
 	flags.StringSliceVar(&options.sites, "sites", nil, "label new workers and gateways with these comma-separated `NAMES` in turn")
 	addSettingsFlag(flags, &options.assignments, "cluster setting `KEY=VALUE`; repeatable; cycle defaults to "+devCycle)
 	markRequired(command, "dir")
@@ -92,6 +96,12 @@ func runDev(command *cobra.Command, options devOptions) (err error) {
 		Directory:  options.directory,
 		Settings:   initialSettings,
 		UpdateSpec: func(spec *localcluster.NodeSpec) { options.updateSavedSpec(command, spec) },
+		GetEnvironment: func(*localcluster.Node) []string {
+			if options.cacheSize == 0 {
+				return nil
+			}
+			return []string{fmt.Sprint(variablePrefix, "CACHE_SIZE=", max(options.cacheSize, 0))}
+		},
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
+	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
@@ -62,6 +64,8 @@ After SIGTERM, /readyz fails. The gateway accepts queries until those that were 
 	addParsedFlag(flags, &config.MaxQueryBodySize, parsePositiveSize, "max-query-body", "",
 		"`SIZE` limit on the body of a POST query (default "+strconv.Itoa(gateway.DefaultMaxQueryBodySize>>20)+"MiB)")
 	flags.IntVar(&config.MaxIdleConnections, "max-idle-connections", router.DefaultMaxIdleConnections, "keep at most `N` idle connections to workers")
+	addParsedFlag(flags, &config.CacheSize, parseCacheSize, "cache-size", "",
+		"`SIZE` of the cache of verified blocks; 0 turns it off (default 256MiB)")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
@@ -80,6 +84,11 @@ After SIGTERM, /readyz fails. The gateway accepts queries until those that were 
 		go runtimetuner.LimitHeapGrowth(ctx)
 		return gateway.Run(ctx, config)
 	})
+}
+
+func parseCacheSize(text string) (int64, error) {
+	size, err := units.ParseSize(text)
+	return cmp.Or(size, router.NoCache), err
 }
 
 // parseNetwork also accepts a single address.

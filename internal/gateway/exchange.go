@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
@@ -173,6 +175,9 @@ func (e *exchange) pinDataset(minNumber uint64) (*router.Dataset, error) {
 
 func (e *exchange) setQuery(query *router.Query) {
 	e.query = query
+	if httpguts.HeaderValuesContainsToken(e.request.Header["Cache-Control"], "no-cache") {
+		query.BypassCache()
+	}
 	e.setSnapshotHeader(query.Snapshot().Number())
 	if query.IsStale() {
 		e.writer.Header()[staleHeader] = trueValue

@@ -91,6 +91,8 @@ type Config struct {
 	// MaxIdleConnections limits the pool of connections to workers. Zero selects
 	// router.DefaultMaxIdleConnections.
 	MaxIdleConnections int
+	// CacheSize is that of router.Config.
+	CacheSize int64
 	// Profiling adds /debug/pprof/ to MetricsAddress; see httpserver.Monitoring.
 	Profiling bool
 	// Logger may be nil, for slog.Default.
@@ -172,6 +174,7 @@ func Run(ctx context.Context, config Config) error {
 		JoinToken: config.JoinToken, DataDirectory: config.DataDirectory, Schedulers: config.Schedulers,
 		MaxIdleConnections: config.MaxIdleConnections, Site: config.Site, Registerer: registry, Logger: config.Logger,
 		RelayListenAddress: config.RelayListenAddress, RelayAdvertiseAddress: config.RelayAdvertiseAddress,
+		CacheSize: config.CacheSize,
 	})
 	if err != nil {
 		return err

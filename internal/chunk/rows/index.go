@@ -88,7 +88,7 @@ func (x *Index) searchShortSpan(file io.ReaderAt, offset, key int64, buffer []by
 	if count < len(buffer) {
 		return Position{}, err
 	}
-	skippedSize, err := bisectRows(buffer, x.KeyField, key)
+	skippedSize, err := BisectRows(buffer, x.KeyField, key)
 	offset += int64(skippedSize)
 	return Position{offset, offset}, err
 }

@@ -23,8 +23,8 @@ func (x *Index) findEntry(key int64) int {
 	return sort.Search(len(x.Entries), func(i int) bool { return x.Entries[i].Key >= key })
 }
 
-// bisectRows returns the offset of the first row whose key is at least key.
-func bisectRows(window []byte, keyField string, key int64) (int, error) {
+// BisectRows returns the offset of the first row whose key is at least key. window has no blank line.
+func BisectRows(window []byte, keyField string, key int64) (int, error) {
 	low, high := 0, len(window)
 	for low < high {
 		start := low + bytes.LastIndexByte(window[low:(low+high)/2], '\n') + 1

@@ -12,11 +12,20 @@ import (
 // maxCountedVersions bounds the memory of a ReadCounter.
 const maxCountedVersions = 1024
 
+// Demand has the counts of a pb.VersionReads.
+type Demand struct{ ReadCount, HitCount, ByteCount, RefusalCount uint64 }
+
+// getWeight ranks versions. Hits weigh least, because only load calls for extra replicas.
+func (d Demand) getWeight() uint64 {
+	const hitsPerRead, bytesPerRead = 16, 64 << 10
+	return hitsPerRead*(d.ReadCount+d.RefusalCount+d.ByteCount/bytesPerRead) + d.HitCount
+}
+
 // ReadCounter counts reads by version in bounded memory. When it is full it
 // forgets the less read half, so a count is never too high, and is exact for a
 // version that stays in the upper half. The zero value is ready for use.
 type ReadCounter struct {
-	counts map[uint64]uint32
+	counts map[uint64]Demand
 	// tieSeed orders versions with equal counts. It changes with each report, so that
 	// the sum of many reports favors no version.
 	tieSeed uint64
@@ -24,14 +33,14 @@ type ReadCounter struct {
 
 type versionCount struct {
 	version uint64
-	count   uint32
+	weight  uint64
 	tieRank uint32
 }
 
-// Add counts readCount reads of the version.
-func (r *ReadCounter) Add(version uint64, readCount uint32) {
+// Add adds to the counts of the version.
+func (r *ReadCounter) Add(version uint64, added Demand) {
 	if r.counts == nil {
-		r.counts = map[uint64]uint32{}
+		r.counts = map[uint64]Demand{}
 	}
 	count, known := r.counts[version]
 	if !known && len(r.counts) >= maxCountedVersions {
@@ -39,11 +48,14 @@ func (r *ReadCounter) Add(version uint64, readCount uint32) {
 			delete(r.counts, entry.version)
 		}
 	}
-	r.counts[version] = count + min(readCount, math.MaxUint32-count)
+	r.counts[version] = Demand{
+		count.ReadCount + added.ReadCount, count.HitCount + added.HitCount,
+		count.ByteCount + added.ByteCount, count.RefusalCount + added.RefusalCount,
+	}
 }
 
 // Drain passes every count to add, in no particular order, and resets the counter.
-func (r *ReadCounter) Drain(add func(version uint64, readCount uint32)) {
+func (r *ReadCounter) Drain(add func(version uint64, demand Demand)) {
 	for version, count := range r.counts {
 		add(version, count)
 	}
@@ -53,10 +65,11 @@ func (r *ReadCounter) Drain(add func(version uint64, readCount uint32)) {
 func (r *ReadCounter) sortByCount() []versionCount {
 	entries := make([]versionCount, 0, len(r.counts))
 	for version, count := range r.counts {
-		entries = append(entries, versionCount{version, count, uint32(rand.NewPCG(r.tieSeed, version).Uint64())})
+		tieRank := uint32(rand.NewPCG(r.tieSeed, version).Uint64())
+		entries = append(entries, versionCount{version, count.getWeight(), tieRank})
 	}
 	slices.SortFunc(entries, func(a, b versionCount) int {
-		return cmp.Or(cmp.Compare(b.count, a.count), cmp.Compare(a.tieRank, b.tieRank), cmp.Compare(a.version, b.version))
+		return cmp.Or(cmp.Compare(b.weight, a.weight), cmp.Compare(a.tieRank, b.tieRank), cmp.Compare(a.version, b.version))
 	})
 	return entries
 }
@@ -65,8 +78,8 @@ func (r *ReadCounter) sortByCount() []versionCount {
 func (r *ReadCounter) findHottest() uint64 {
 	var hottest versionCount
 	for version, count := range r.counts {
-		if count > hottest.count || count == hottest.count && version < hottest.version {
-			hottest = versionCount{version: version, count: count}
+		if weight := count.getWeight(); weight > hottest.weight || weight == hottest.weight && version < hottest.version {
+			hottest = versionCount{version: version, weight: weight}
 		}
 	}
 	return hottest.version
@@ -79,12 +92,15 @@ func (r *ReadCounter) takeHottest(limit int, tieSeed uint64) []*pb.VersionReads 
 		return nil
 	}
 	entries := r.sortByCount()
-	clear(r.counts)
+	defer clear(r.counts)
+	limitCount := func(count uint64) uint32 { return uint32(min(count, math.MaxUint32)) }
 	messages := make([]pb.VersionReads, min(limit, len(entries)))
 	hottest := make([]*pb.VersionReads, len(messages))
 	for index := range messages {
-		hottest[index] = &messages[index]
-		hottest[index].Version, hottest[index].ReadCount = entries[index].version, entries[index].count
+		message, demand := &messages[index], r.counts[entries[index].version]
+		message.Version, message.ByteCount = entries[index].version, demand.ByteCount
+		message.ReadCount, message.HitCount = limitCount(demand.ReadCount), limitCount(demand.HitCount)
+		message.RefusalCount, hottest[index] = limitCount(demand.RefusalCount), message
 	}
 	return hottest
 }

@@ -33,7 +33,12 @@ func (c *Core) isHotWindowComplete(window time.Duration) bool {
 }
 
 // CountReads adds reads of a version to the current window of hot versions.
-func (c *Core) CountReads(version uint64, readCount uint32) { c.reads.Add(version, readCount) }
+func (c *Core) CountReads(version uint64, readCount uint32) {
+	c.CountDemand(version, Demand{ReadCount: uint64(readCount)})
+}
+
+// CountDemand is CountReads with all counts.
+func (c *Core) CountDemand(version uint64, demand Demand) { c.reads.Add(version, demand) }
 
 // ProbeFinished answers Output.Probe.
 func (c *Core) ProbeFinished(id uint32, isReachable bool) { c.selector.ProbeFinished(id, isReachable) }

@@ -1,0 +1,252 @@
+package blockcache
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+)
+
+const (
+	// fetchMemory covers a fetch's buffer, goroutine and verifier.
+	fetchMemory = maxBlockSize + 96<<10
+	// maxShareDistance is the number of unneeded bytes for which a reader waits rather than start its own fetch.
+	maxShareDistance = 256 << 10
+)
+
+// errNoMemory makes the readers of a fetch continue without the cache.
+var errNoMemory = errors.New("the memory of the block cache is in use")
+
+var fetchBuffers = sync.Pool{New: func() any { return new([maxBlockSize]byte) }}
+
+// fetch turns one Stream into blocks, on its own goroutine. It stays one block ahead of its fastest reader, and
+// ends when the last one leaves. A slower reader finds the blocks in the cache, or else starts another fetch.
+type fetch struct {
+	cache  *Cache
+	object *object
+	source Source
+	// number orders the fetches of a cache by their start.
+	number int64
+	end    int64
+	cancel context.CancelFunc
+	// demand holds a token if a reader needs the next block.
+	demand chan struct{}
+
+	// Cache.mutex guards the fields below. Only the goroutine changes next.
+	next        position
+	readerCount int
+	// newest is pinned while the fetch has readers, so that they find it.
+	newest       *entry
+	reservedSize int64
+	// isStarted means that a worker is answering. err is io.EOF after the last block.
+	isStarted bool
+	err       error
+	// changed is closed at the next change of those fields. It is nil while no reader waits.
+	changed chan struct{}
+}
+
+// startFetch returns nil if the memory is in use. It requires the mutex.
+func (c *Cache) startFetch(request *Request, start, end int64) *fetch {
+	if !c.tryFreeMemory(fetchMemory) {
+		return nil
+	}
+	c.reservedSize += fetchMemory
+	c.fetchCount++
+	f := &fetch{
+		cache: c, object: c.obtainObject(request.Key), source: request.Source, number: c.fetchCount, end: end,
+		demand: make(chan struct{}, 1), next: position{key: start}, reservedSize: fetchMemory,
+	}
+	f.object.fetches = append(f.object.fetches, f)
+	var ctx context.Context
+	ctx, f.cancel = context.WithCancel(memorybudget.WithAccount(context.Background(), f))
+	go func() { f.finishFetch(f.transferBlocks(ctx)) }()
+	return f
+}
+
+// findFetch returns a running fetch that soon delivers all of [start, end), or nil. It requires the mutex.
+func (o *object) findFetch(request *Request, start position, end int64) *fetch {
+	if o == nil {
+		return nil
+	}
+	for _, f := range o.fetches {
+		if !start.isBefore(f.next) && end <= f.end && request.isNear(f, start) && request.Source.CanShare(f.source) {
+			return f
+		}
+	}
+	return nil
+}
+
+// transferBlocks returns io.EOF after the last block.
+func (f *fetch) transferBlocks(ctx context.Context) error {
+	stream, err := f.source.OpenStream(ctx, f.next.key, f.end, true)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	f.cache.mutex.Lock()
+	f.isStarted = true
+	f.wakeReaders()
+	f.cache.mutex.Unlock()
+
+	buffer := fetchBuffers.Get().(*[maxBlockSize]byte)
+	defer fetchBuffers.Put(buffer)
+	for pending := buffer[:0]; ; {
+		byteCount, err := stream.Read(pending[len(pending):min(cap(pending), len(pending)+maxBlockSize)])
+		pending = pending[:len(pending)+byteCount]
+		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a broken connection.
+			return cmp.Or(f.addBlock(pending, position{key: f.end}, stream.WorkerName()), io.EOF)
+		} else if err != nil {
+			return err
+		}
+		size, end, err := f.findBlockEnd(pending, byteCount)
+		switch {
+		case err != nil:
+			return err
+		case size == 0 && len(pending) == cap(pending):
+			if pending, err = f.growBuffer(pending); err != nil {
+				return err
+			}
+		case size > 0:
+			if err := f.addBlock(pending[:size], end, stream.WorkerName()); err != nil {
+				return err
+			}
+			pending = f.moveToBuffer(buffer[:0], pending[size:], cap(pending))
+			select {
+			case <-f.demand:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+// findBlockEnd returns the prefix of pending that makes a block, which is empty until a row is complete. Only the last
+// newCount bytes can have a line feed. The last block of bytes waits for the end of the stream, so that its readers
+// leave only once the connection is free.
+func (f *fetch) findBlockEnd(pending []byte, newCount int) (size int, end position, err error) {
+	keyField := f.object.key.KeyField
+	if keyField == "" {
+		if end.key = f.next.key + int64(len(pending)); end.key == f.end {
+			return 0, end, nil
+		}
+		return len(pending), end, nil
+	}
+	lineFeed := bytes.LastIndexByte(pending[len(pending)-newCount:], '\n')
+	if lineFeed < 0 {
+		return 0, end, nil
+	}
+	size = len(pending) - newCount + lineFeed + 1
+	lastKey, index, err := rows.FindLastKey(pending[:size], keyField)
+	if end = (position{lastKey, int64(size - index)}); lastKey == f.next.key {
+		end.offset += f.next.offset
+	}
+	return size, end, err
+}
+
+func (f *fetch) growBuffer(pending []byte) ([]byte, error) {
+	if err := f.ResizeBuffer(cap(pending)-maxBlockSize, 2*cap(pending)-maxBlockSize); err != nil {
+		return nil, err
+	}
+	return append(make([]byte, 0, 2*cap(pending)), pending...), nil
+}
+
+// moveToBuffer returns to the pooled buffer from one of previousSize. rest is shorter than one read.
+func (f *fetch) moveToBuffer(buffer, rest []byte, previousSize int) []byte {
+	if previousSize > maxBlockSize {
+		f.TryResizeBuffer(previousSize-maxBlockSize, 0)
+	}
+	return append(buffer, rest...)
+}
+
+// addBlock copies data, which reaches from f.next to end.
+func (f *fetch) addBlock(data []byte, end position, workerName string) error {
+	c, block := f.cache, &entry{object: f.object, start: f.next, end: end, data: bytes.Clone(data)}
+	block.size, block.workerName, block.fetchNumber = int64(cap(block.data))+entryOverhead, workerName, f.number
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if f.readerCount == 0 {
+		return context.Canceled
+	}
+	if existing := f.object.findBlock(f.next); existing != nil && !existing.end.isBefore(end) {
+		block = existing
+	} else if c.tryFreeMemory(block.size) {
+		f.object.insertBlock(block)
+		c.probation.pushEntry(block)
+	} else {
+		return errNoMemory
+	}
+	c.statistics.FetchedBytes += int64(len(data))
+	c.movePin(&f.newest, block)
+	f.next = end
+	// That demand was for this block.
+	select {
+	case <-f.demand:
+	default:
+	}
+	f.wakeReaders()
+	return nil
+}
+
+func (f *fetch) finishFetch(err error) {
+	f.cancel()
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	f.cache.reservedSize -= f.reservedSize
+	f.err = err
+	f.unlistFetch()
+	f.wakeReaders()
+}
+
+// ResizeBuffer implements memorybudget.Account for long rows. The account of a query could end before the fetch.
+func (f *fetch) ResizeBuffer(oldSize, newSize int) error {
+	growth := int64(newSize - oldSize)
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	if growth > 0 && !f.cache.tryFreeMemory(growth) {
+		return errNoMemory
+	}
+	f.reservedSize += growth
+	f.cache.reservedSize += growth
+	return nil
+}
+
+// TryResizeBuffer implements memorybudget.Account.
+func (f *fetch) TryResizeBuffer(oldSize, newSize int) bool {
+	return f.ResizeBuffer(oldSize, newSize) == nil
+}
+
+// The methods below require the mutex.
+
+func (f *fetch) unlistFetch() {
+	f.object.fetches = slices.DeleteFunc(f.object.fetches, func(other *fetch) bool { return other == f })
+	f.cache.deleteIfUnused(f.object)
+}
+
+func (f *fetch) wakeReaders() {
+	if f.changed != nil {
+		close(f.changed)
+		f.changed = nil
+	}
+}
+
+func (f *fetch) requestNextBlock() {
+	select {
+	case f.demand <- struct{}{}:
+	default:
+	}
+}
+
+func (f *fetch) removeReader() {
+	if f.readerCount--; f.readerCount > 0 {
+		return
+	}
+	f.cancel()
+	f.cache.movePin(&f.newest, nil)
+	f.unlistFetch()
+}
