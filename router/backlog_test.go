@@ -29,7 +29,7 @@ func buildSnapshot(t *testing.T) *Snapshot {
 
 // newOfflineRouter returns a router without a control stream, which can run in virtual time.
 func newOfflineRouter(t *testing.T, current *Snapshot, dial func(workerclient.Target) (*workerclient.Connection, error)) *Router {
-	router, err := New(Config{})
+	router, err := New(Config{CacheSize: NoCache})
 	require.NoError(t, err)
 	router.selector, router.pool = gatewaycore.NewSelector(current, ""), workerclient.NewPool(DefaultMaxIdleConnections, dial)
 	router.published.Load().View = gatewaycore.View{Snapshot: current, FreshUntil: current.Settings().GraceWindow}

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -40,6 +41,8 @@ func startRouterOf(t *testing.T, cluster *fakecluster.Cluster, config router.Con
 	registry := prometheus.NewRegistry()
 	cluster.PutChunks(0, 5000)
 	config.JoinToken, config.Registerer, config.Logger = cluster.CreateToken(), registry, slog.New(slog.DiscardHandler)
+	// Most tests need each read to reach a worker.
+	config.CacheSize = cmp.Or(config.CacheSize, router.NoCache)
 	started, err := router.New(config)
 	require.NoError(t, err)
 	_, err = started.Pin(t.Context(), 0)

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	"github.com/fathom-archive/chunksched/router"
 )
 
 const (
@@ -44,6 +46,8 @@ func launchGatewayWith(t testing.TB, cluster *fakecluster.Cluster, config gatewa
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	config.JoinToken, config.Listener, config.Logger = cluster.CreateToken(), wrap(listener), slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	// Most tests need each read to reach a worker.
+	config.CacheSize = cmp.Or(config.CacheSize, router.NoCache)
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error, 1)
 	go func() { stopped <- gateway.Run(ctx, config) }()

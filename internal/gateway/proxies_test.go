@@ -25,6 +25,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/router"
 )
 
 // startProxiedGateway trusts 127.0.0.1 as a proxy. readLog returns its log, with every request.
@@ -37,6 +38,7 @@ func startProxiedGateway(t *testing.T, cluster *fakecluster.Cluster) (_ *testGat
 	stopped := make(chan error, 1)
 	go func() {
 		stopped <- gateway.Run(ctx, gateway.Config{
+			CacheSize: router.NoCache,
 			JoinToken: cluster.CreateToken(), Listener: listener, Logger: slog.New(slog.NewTextHandler(log, nil)),
 			TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, AccessLog: true,
 		})

@@ -11,7 +11,7 @@ import (
 )
 
 // PutObject publishes data as the chunk [start, end), and replaces the chunks that it overlaps.
-// Workers serve only its bytes, so chunkFormat must not be JSON Lines.
+// Workers serve rows only if data is a result of FormatRows.
 func (c *Cluster) PutObject(start, end int64, chunkFormat pb.ChunkFormat, data []byte) uint64 {
 	current := c.Snapshot()
 	delta := &pb.SnapshotDelta{LastVersion: current.LastVersion()}
@@ -40,4 +40,9 @@ func (c *Cluster) DeleteChunks(start, end int64) uint64 {
 		delta.Chunks = append(delta.Chunks, encodeChunk(old, current.Number()+1))
 	}
 	return c.Publish(delta)
+}
+
+// PutRowsOf publishes the rows [start, end) of rowVersion under a new version, as a revert does.
+func (c *Cluster) PutRowsOf(rowVersion uint64, start, end int64) uint64 {
+	return c.PutObject(start, end, format.JSONLines, FormatRows(rowVersion, start, end))
 }
