@@ -139,7 +139,7 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 	}
 	comparesRows := contentFormat == format.JSONLines && preview.RemovedCount > 0 && !options.AllowShrink
 	if addsVersion && (format.HasSchema(contentFormat) || comparesRows) {
-		if err := c.checkContent(ctx, dataset, chunk, content, inspection, options.ChangeOptions); err != nil {
+		if err := c.checkContent(ctx, dataset, chunk, content, options.ChangeOptions); err != nil {
 			return nil, object.annotateError(err)
 		}
 	}

@@ -25,10 +25,9 @@ const (
 )
 
 // checkContent sets the schema hash of a Parquet or ZIP chunk, and refuses tables or rows that would fail its change.
-func (c *Client) checkContent(ctx context.Context, dataset string, chunk *pb.ChunkSpec, content File, inspection format.Result, options ChangeOptions) error {
+func (c *Client) checkContent(ctx context.Context, dataset string, chunk *pb.ChunkSpec, content File, options ChangeOptions) error {
 	if chunk.Format == format.JSONLines {
-		rowCounts := map[string]int64{format.Table{Format: format.JSONLines}.GetFileName(): inspection.Index.RowCount}
-		return c.checkChunks(ctx, dataset, []*pb.ChunkSpec{chunk}, &pb.TableDescription{JsonRowCounts: rowCounts}, options)
+		return c.checkChunks(ctx, dataset, []*pb.ChunkSpec{chunk}, &pb.TableDescription{}, options)
 	}
 	file := io.NewSectionReader(content, 0, content.Size())
 	schema, err := format.ReadSchema(file, chunk.Format)
@@ -36,16 +35,10 @@ func (c *Client) checkContent(ctx context.Context, dataset string, chunk *pb.Chu
 		return err
 	}
 	chunk.SchemaHash = schema.ComputeHash()
-	sizes, err := format.ReadTableSizes(file, chunk.Format)
-	if err != nil || options.AllowSchemaChange && options.AllowShrink {
-		return err
+	if options.AllowSchemaChange && options.AllowShrink {
+		return nil
 	}
-	counts, err := format.CountJSONRows(file, chunk.Format)
-	if err != nil {
-		return err
-	}
-	description := &pb.TableDescription{Columns: schema, TableSizes: sizes, JsonRowCounts: counts}
-	return c.checkChunks(ctx, dataset, []*pb.ChunkSpec{chunk}, description, options)
+	return c.checkChunks(ctx, dataset, []*pb.ChunkSpec{chunk}, &pb.TableDescription{Columns: schema}, options)
 }
 
 // checkChunks leaves what cannot be checked now to the check after the submission, which a dry run does not have.
@@ -56,6 +49,7 @@ func (c *Client) checkChunks(ctx context.Context, dataset string, chunks []*pb.C
 	for _, chunk := range chunks {
 		request.Chunks = append(request.Chunks, &pb.ChunkSpec{
 			Start: chunk.Start, End: chunk.End, Url: chunk.Url, Size: chunk.Size, Sha256: chunk.Sha256, Format: chunk.Format, SchemaHash: chunk.SchemaHash,
+			Tables: chunk.Tables,
 		})
 	}
 	response, err := callSchedulerWithTimeoutFactor(ctx, c, checkTimeoutFactor, schedulerService.CheckChunks, request)

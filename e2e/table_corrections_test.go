@@ -6,17 +6,15 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// A leader of v0.4.0 would publish such a change if it were pending.
-func TestParquetWithUnderHalfTheBytesIsPendingOnlyAfterItsRowsHavePassed(t *testing.T) {
+func TestParquetWithUnderHalfTheBytesIsVisibleOnlyAfterItsRowsHavePassed(t *testing.T) {
 	c := startImportCluster(t)
 	c.writeManifest("former", 0, 5000, encodeKeys(t, 0, 5000, true, 0))
 	c.runCommand(forcedImport)
 	c.writeManifest("truncated", 0, 5000, encodeKeys(t, 0, 10, true, 0))
-	const submission = "chunk import events manifest.jsonl --force"
-	assert.Contains(t, c.runFailingCommand(submission), "only 10 rows")
+	assert.Contains(t, c.runFailingCommand(forcedImport), "only 10 rows")
 	c.failsFormerObjects.Store(true)
-	assert.Contains(t, c.runFailingCommand(submission), "only 10 rows", "the worker's copy has the footer")
-	c.hideFormerChunks(func() { assert.Contains(t, c.runFailingCommand(submission), "the rows cannot be compared now") })
+	assert.Contains(t, c.runFailingCommand(forcedImport), "only 10 rows", "the worker's copy has the footer")
+	c.hideFormerChunks(func() { assert.Contains(t, c.runFailingCommand(forcedImport), "repair that chunk's object") })
 	c.runCommand(forcedImport + " --allow-shrink")
 }
 

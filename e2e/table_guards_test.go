@@ -37,6 +37,8 @@ func encodeKeys(t *testing.T, start, end int64, hasValue bool, value int64) stri
 
 // importCluster has one worker, and an origin that serves the directory "objects".
 type importCluster struct {
+	// statesTables keeps the row counts in each record. Without them, as in a manifest of v0.5.0, the leader obtains them.
+	statesTables bool
 	workspace
 	originURL string
 	// failsFormerObjects makes the origin answer 503 for the names that start with "former".
@@ -81,6 +83,9 @@ func (c importCluster) writeManifest(name string, start, end int, content string
 	c.writeFile("objects/"+name, content)
 	c.writeFile("list.csv", fmt.Sprintf("start,end,url\n%d,%d,%s/%s\n", start, end, c.originURL, name))
 	text := c.runCommand("chunk manifest list.csv")
+	if !c.statesTables {
+		text = strings.Replace(text, "table_summaries", "ignored", 1)
+	}
 	c.writeFile("manifest.jsonl", text)
 	require.NoError(c.t, json.Unmarshal([]byte(text), &record))
 	return record

@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	metadata "github.com/parquet-go/parquet-go/format"
@@ -103,14 +104,21 @@ type pathCluster struct {
 	workspace
 	path, originURL string
 	validFiles      []sampleFile
+	// schedulerBytes counts what the origin has sent to schedulers.
+	schedulerBytes *atomic.Int64
 }
 
 func startPathCluster(t *testing.T, path string, valid, invalid []sampleFile) pathCluster {
-	c := pathCluster{workspace: newWorkspace(t), path: path, validFiles: valid}
+	c := pathCluster{workspace: newWorkspace(t), path: path, validFiles: valid, schedulerBytes: new(atomic.Int64)}
 	for _, file := range slices.Concat(valid, invalid) {
 		c.writeFile("objects/"+file.name, file.content)
 	}
-	origin := httptest.NewServer(http.FileServer(http.Dir(c.getPath("objects"))))
+	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.UserAgent(), "scheduler") {
+			writer = byteCountingWriter{writer, c.schedulerBytes}
+		}
+		http.FileServer(http.Dir(c.getPath("objects"))).ServeHTTP(writer, request)
+	}))
 	t.Cleanup(origin.Close)
 	c.originURL = origin.URL
 	config, worker, workerCount := localcluster.Config{OriginURL: origin.URL, Settings: map[string]string{"cycle": "100ms"}}, newWorkerSpec(), 1

@@ -115,8 +115,8 @@ func ParseTables(text string) (tables []*pb.TableSummary, err error) {
 	return tables, nil
 }
 
-// ReadTables summarizes a chunk from its directory and footers. getJSONRowCount supplies what those lack.
-func ReadTables(file *io.SectionReader, chunkFormat pb.ChunkFormat, getJSONRowCount func(Table) int64) ([]*pb.TableSummary, error) {
+// ReadTables summarizes a chunk from its directory and footers. The RowCount of a JSON Lines table stays zero.
+func ReadTables(file *io.SectionReader, chunkFormat pb.ChunkFormat) ([]*pb.TableSummary, error) {
 	tables, err := ListTablesOfFormat(file, chunkFormat)
 	if err != nil {
 		return nil, err
@@ -124,10 +124,10 @@ func ReadTables(file *io.SectionReader, chunkFormat pb.ChunkFormat, getJSONRowCo
 	summaries := make([]*pb.TableSummary, len(tables))
 	for index, table := range tables {
 		var rowCount int64
-		if table.Format == JSONLines {
-			rowCount = getJSONRowCount(table)
-		} else if rowCount, err = readRowCount(table.Open(file)); err != nil {
-			return nil, table.annotateError(err)
+		if table.Format == Parquet {
+			if rowCount, err = readRowCount(table.Open(file)); err != nil {
+				return nil, table.annotateError(err)
+			}
 		}
 		summaries[index] = table.Summarize(rowCount)
 	}

@@ -19,26 +19,6 @@ func ListTablesOfFormat(file *io.SectionReader, format pb.ChunkFormat) ([]Table,
 	return []Table{{Format: Parquet, Size: file.Size()}}, nil
 }
 
-// ReadTableSizes returns the rows of each Parquet table and the bytes of each JSON Lines
-// table, by Table.GetFileName.
-func ReadTableSizes(file *io.SectionReader, format pb.ChunkFormat) (map[string]int64, error) {
-	tables, err := ListTablesOfFormat(file, format)
-	if err != nil {
-		return nil, err
-	}
-	sizes := map[string]int64{}
-	for _, table := range tables {
-		size := table.Size
-		if table.Format == Parquet {
-			if size, err = readRowCount(table.Open(file)); err != nil {
-				return nil, table.annotateError(err)
-			}
-		}
-		sizes[table.GetFileName()] = size
-	}
-	return sizes, nil
-}
-
 func readRowCount(file *io.SectionReader) (rowCount int64, _ error) {
 	footer, release, err := readFooter(file)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/pipeline"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,7 +22,7 @@ import (
 type Object struct {
 	// Chunk has the range and the size. An unspecified format is detected.
 	Chunk *pb.ChunkSpec
-	// Stream is read once. Content has the same bytes, and is read only for a Parquet file's footer and keys.
+	// Stream is read once. Content has the same bytes, and is read only for a Parquet or ZIP file.
 	Stream   io.Reader
 	Content  io.ReaderAt
 	KeyField string
@@ -29,8 +30,8 @@ type Object struct {
 	PartSize int64
 }
 
-// Describe validates an object, and returns a copy of its Chunk with the format, hashes, checksum and
-// parts. All come from one read, on several cores, so they describe the same bytes. If only the
+// Describe validates an object, and returns a copy of its Chunk with the format, hashes, checksum, tables
+// and parts. All come from one read, on several cores, so they describe the same bytes. If only the
 // final checks fail, it returns the hashes with the error.
 func Describe(ctx context.Context, object Object) (*pb.ChunkSpec, format.Result, error) {
 	stream := bufio.NewReaderSize(object.Stream, format.DetectionSize)
@@ -39,20 +40,20 @@ func Describe(ctx context.Context, object Object) (*pb.ChunkSpec, format.Result,
 		return nil, format.Result{}, err
 	}
 	chunk := proto.CloneOf(object.Chunk)
-	chunk.Format, chunk.Parts, chunk.PartsDigest = cmp.Or(chunk.Format, format.Detect(prefix)), nil, ""
-	validator, whole, checksum := format.NewValidator(chunk, object.KeyField), newHasher(), crc64nvme.New()
-	cutter := newCutter(chunk, object.KeyField, GetCount(chunk.Size, object.PartSize))
-	// The validation comes first, so that it bounds the lines that the cutter buffers.
+	chunk.Format, chunk.Parts, chunk.PartsDigest, chunk.Tables = cmp.Or(chunk.Format, format.Detect(prefix)), nil, "", nil
+	validator, tree, checksum := format.NewValidator(chunk, object.KeyField), &proof.Builder{}, crc64nvme.New()
+	cutter, err := newCutter(chunk, object.Content, object.KeyField, GetCount(chunk.Size, object.PartSize))
+	if err != nil {
+		return nil, format.Result{}, err
+	}
 	size, err := pipeline.Run(ctx, stream, chunk.Size, func(block []byte) error {
 		_, err := validator.Write(block)
 		return err
 	}, func(block []byte) error {
-		whole.consumeBytes(block)
-		return nil
+		_, err := tree.Write(block)
+		return err
 	}, func(block []byte) error {
-		if cutter.count > 0 {
-			cutter.consumeBytes(block)
-		}
+		cutter.consumeBytes(block)
 		return nil
 	}, func(block []byte) error {
 		_, err := checksum.Write(block)
@@ -64,11 +65,12 @@ func Describe(ctx context.Context, object Object) (*pb.ChunkSpec, format.Result,
 	if err != nil {
 		return nil, format.Result{}, err
 	}
-	hashes := whole.finish()
-	chunk.Sha256, chunk.Root, chunk.OriginChecksum = hashes.Sha256, hashes.Root, ComputeOriginChecksum(checksum.Sum64(), hashes.Sha256)
+	root, _ := tree.Finish()
+	chunk.Sha256, chunk.Root = hex.EncodeToString(cutter.objectHash.Sum(nil)), root.String()
+	chunk.OriginChecksum = ComputeOriginChecksum(checksum.Sum64(), chunk.Sha256)
 	result, err := validator.Finish(object.Content)
 	if err == nil {
-		chunk.Parts = cutter.finish()
+		chunk.Parts, chunk.Tables = cutter.finish(), result.Tables
 		UpdateDigest(chunk)
 	}
 	return chunk, result, err

@@ -1,9 +1,9 @@
 // Package parts divides a chunk's object into byte ranges that workers can download and
 // serve separately, and validates such a description.
 //
-// JSON Lines is cut between keys, so that each part is a valid chunk of its key range. Any
-// other format is cut anywhere. No holder of a part can check the whole object, so a digest
-// ties the parts to the range, format and hashes that the same pass has validated.
+// JSON Lines is cut between keys, also as a table of a ZIP file, so that holders can validate and count the rows
+// of each part. Other bytes are cut anywhere. Each part has the state of the object's SHA-256 at its end. Its holders
+// confirm that its bytes lead there from the previous state, and Validate that the last state is the object's hash.
 package parts
 
 import (
@@ -45,17 +45,20 @@ func GetBoundary(objectSize int64, count, index int) int64 {
 	return objectSize/int64(count)*int64(index) + min(objectSize%int64(count), int64(index))
 }
 
-// ComputeDigest returns the value for chunk.PartsDigest. Manifests store it, so its inputs never change.
+// ComputeDigest returns the value for chunk.PartsDigest. Manifests store it, so it never changes for a given description.
 func ComputeDigest(chunk *pb.ChunkSpec) string {
 	text := fmt.Appendf(nil, "parts 1\n%d %d %d %d %s %s\n", chunk.GetStart(), chunk.GetEnd(), chunk.GetSize(), chunk.GetFormat(), chunk.GetSha256(), chunk.GetRoot())
 	for _, part := range chunk.GetParts() {
 		text = fmt.Appendf(text, "%d %d %d %s %s\n", part.GetKeys().GetStart(), part.GetKeys().GetEnd(), part.GetSize(), part.GetSha256(), part.GetRoot())
+		if claims := FormatClaims(part); claims != "" {
+			text = fmt.Appendf(text, "claims %s\n", claims)
+		}
 	}
 	digest := sha256.Sum256([]byte(strings.ToLower(string(text))))
 	return hex.EncodeToString(digest[:])
 }
 
-// Validate checks that the parts of chunk tile its bytes, and for JSON Lines its keys, and that they match its digest.
+// Validate checks that the parts of chunk tile its bytes, and for JSON Lines its keys, and that they match its digest, SHA-256 and tables.
 func Validate(chunk *pb.ChunkSpec) error {
 	if count := len(chunk.GetParts()); count < 2 || count > MaxCount {
 		return fmt.Errorf("the chunk has %d parts, expected 2 to %d", count, MaxCount)
@@ -87,7 +90,7 @@ func Validate(chunk *pb.ChunkSpec) error {
 	case !strings.EqualFold(chunk.GetPartsDigest(), ComputeDigest(chunk)):
 		return errors.New("parts_digest does not match the chunk's range, size, format, hashes and parts")
 	}
-	return nil
+	return validateClaims(chunk)
 }
 
 func isHash(text string) bool {

@@ -55,7 +55,7 @@ func New(additions []*pb.ChunkSpec, replaced []*pb.KeyRange) Replacement {
 }
 
 // CompareWith takes disjoint chunks in key order. It leaves Parquet and ZIP chunks that keep their format to
-// TableSizes, because a small file is mostly footer.
+// CompareTables, because a small file is mostly footer.
 func (r Replacement) CompareWith(former []*pb.ChunkSpec) []Shrinkage {
 	return append(r.findUncoveredKeys(former), r.findSmallerAdditions(former, false)...)
 }

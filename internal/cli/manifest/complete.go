@@ -168,7 +168,7 @@ func IsCompletionOf(complete, listed *pb.ChunkSpec) bool {
 	expected := proto.CloneOf(listed)
 	expected.Sha256, expected.Root, expected.Format = cmp.Or(listed.Sha256, complete.Sha256), cmp.Or(listed.Root, complete.Root), cmp.Or(listed.Format, complete.Format)
 	expected.SchemaHash, expected.OriginChecksum, expected.Parts, expected.PartsDigest = complete.SchemaHash, complete.OriginChecksum, complete.Parts, complete.PartsDigest
-	expected.ValidatedKeys = complete.ValidatedKeys
+	expected.ValidatedKeys, expected.Tables = complete.ValidatedKeys, complete.Tables
 	if listed.Size == UnknownSize {
 		expected.Size = complete.Size
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // The field part_hashes has SIZE:SHA256:BLAKE3 for each part, separated by spaces. A part
-// of JSON Lines also has :END, the end of its key range.
+// of JSON Lines also has :END, the end of its key range. The field part_claims has parts.FormatClaims for each part.
 
 func formatParts(chunk *pb.ChunkSpec) string {
 	texts := make([]string, len(chunk.Parts))
@@ -22,6 +22,14 @@ func formatParts(chunk *pb.ChunkSpec) string {
 		}
 	}
 	return strings.Join(texts, " ")
+}
+
+func formatPartClaims(chunk *pb.ChunkSpec) string {
+	texts := make([]string, len(chunk.Parts))
+	for index, part := range chunk.Parts {
+		texts[index] = parts.FormatClaims(part)
+	}
+	return strings.TrimSpace(strings.Join(texts, " "))
 }
 
 // addParts requires that chunk has every other field of the record.
@@ -44,6 +52,15 @@ func (r record) addParts(chunk *pb.ChunkSpec) error {
 			return fmt.Errorf("part_hashes has the invalid element %.200q: SIZE and END must be 64-bit integers", text)
 		}
 		chunk.Parts = append(chunk.Parts, part)
+	}
+	claims := strings.Fields(strings.ToLower(r[partClaimsField]))
+	if len(claims) > 0 && len(claims) != len(chunk.Parts) {
+		return fmt.Errorf("part_claims has %d elements, expected %d", len(claims), len(chunk.Parts))
+	}
+	for index, text := range claims {
+		if err := parts.ParseClaims(chunk.Parts[index], text); err != nil {
+			return fmt.Errorf("part_claims: %w", err)
+		}
 	}
 	chunk.PartsDigest = strings.ToLower(r[partsDigestField])
 	return parts.Validate(chunk)

@@ -28,7 +28,9 @@ const (
 	schemaHashField
 	validatedKeysField
 	originChecksumField
+	tablesField
 	partsField
+	partClaimsField
 	partsDigestField
 	patchURLField
 	patchSizeField
@@ -45,7 +47,8 @@ type requiredFields int
 func (f requiredFields) String() string { return strings.Join(fieldNames[:f], ",") }
 
 var fieldNames = [fieldCount]string{
-	"start", "end", "url", "size", "sha256", "format", "blake3", "schema_hash", "validated_keys", "origin_checksum", "part_hashes", "parts_digest", "patch_url", "patch_size", "base_sha256",
+	"start", "end", "url", "size", "sha256", "format", "blake3", "schema_hash", "validated_keys", "origin_checksum",
+	"table_summaries", "part_hashes", "part_claims", "parts_digest", "patch_url", "patch_size", "base_sha256",
 }
 
 var normalizedFieldNames = func() (names [fieldCount]string) {
@@ -103,6 +106,9 @@ func (r record) parse(required requiredFields) (*pb.ChunkSpec, error) {
 		if chunk.OriginChecksum, err = strconv.ParseUint(r[originChecksumField], 16, 64); err != nil {
 			failures[originChecksumField] = fmt.Errorf("origin_checksum %.80q is not 16 hexadecimal digits", r[originChecksumField])
 		}
+	}
+	if chunk.Tables, failures[tablesField] = format.ParseTables(r[tablesField]); failures[tablesField] != nil {
+		failures[tablesField] = fmt.Errorf("table_summaries: %w", failures[tablesField])
 	}
 	if cmp.Or(r[patchURLField:]...) != "" {
 		chunk.Patch, failures[patchURLField] = r.parsePatch()

@@ -34,10 +34,13 @@ func WriteRecord(output io.Writer, chunk *pb.ChunkSpec) error {
 		PatchSize     int64    `json:"patch_size,omitempty"`
 		BaseSHA256    []string `json:"base_sha256,omitempty"`
 		Checksum      string   `json:"origin_checksum,omitempty"`
+		Tables        string   `json:"table_summaries,omitempty"`
 		PartHashes    string   `json:"part_hashes,omitempty"`
+		PartClaims    string   `json:"part_claims,omitempty"`
 		PartsDigest   string   `json:"parts_digest,omitempty"`
 	}{
 		chunk.Start, chunk.End, chunk.Url, chunk.Size, chunk.Sha256, chunk.Root, format.GetName(chunk.Format), schemaHash, chunk.ValidatedKeys,
-		chunk.Patch.GetUrl(), chunk.Patch.GetSize(), chunk.Patch.GetBaseSha256(), checksum, formatParts(chunk), chunk.PartsDigest,
+		chunk.Patch.GetUrl(), chunk.Patch.GetSize(), chunk.Patch.GetBaseSha256(), checksum,
+		format.FormatTables(chunk.Tables), formatParts(chunk), formatPartClaims(chunk), chunk.PartsDigest,
 	})
 }

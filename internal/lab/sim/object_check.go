@@ -37,7 +37,7 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 		result.State, result.Error, result.ContentsWrong = catalog.ObjectWrong, errWrongHash.Error(), true
 	default:
 		result.State, result.Root, result.Format = catalog.ObjectVerified, encodeRoot(object), format.JSONLines
-		result.Sha256Valid = s.isAttested(check) || !isShared
+		result.Sha256Valid = check.NeedsSHA256 || !isShared && !s.isAttested(check)
 		if !s.isAttested(check) {
 			byteCount = check.Spec.Size
 		}
@@ -65,7 +65,7 @@ func (s *simulation) isAttested(check schedulercore.ObjectCheck) bool {
 	case scenario.ChecksumsSHA256:
 		return check.Spec.OriginChecksum != 0 || check.AcceptsOriginSHA256
 	case scenario.ChecksumsCRC:
-		return check.Spec.OriginChecksum != 0 && !check.NeedsSHA256
+		return check.Spec.OriginChecksum != 0
 	}
 	return false
 }
@@ -78,7 +78,7 @@ func listCountedChunks(tables *schedulercore.TableCheck) (chunks []*pb.ChunkSpec
 	return append(chunks, tables.AddedChunks...)
 }
 
-// countRows reads the chunks in parallel, except those that the process has counted, and then calls onFinished.
+// countRows reads the chunks in parallel, except those with known counts, and then calls onFinished.
 func (p *schedulerProcess) countRows(chunks []*pb.ChunkSpec, onFinished func()) {
 	if p.countedObjects == nil {
 		p.countedObjects = map[string]bool{}
@@ -90,7 +90,7 @@ func (p *schedulerProcess) countRows(chunks []*pb.ChunkSpec, onFinished func()) 
 		}
 	}
 	for _, chunk := range chunks {
-		if !p.countedObjects[chunk.Url] {
+		if len(chunk.Tables) == 0 && !p.countedObjects[chunk.Url] {
 			p.countedObjects[chunk.Url] = true
 			runningCount++
 			p.readObject(chunk.Size, connectionReadRate, false, finishCount)

@@ -54,7 +54,7 @@ func hasRoot(object uint32, root string) bool {
 // describeObject describes a chunk of JSON Lines as `chunk put` does.
 func describeObject(chunk scenario.Chunk, spec *pb.ChunkSpec) {
 	spec.Url, spec.Format = objectURLPrefix+strconv.FormatUint(chunk.Content, 10), format.JSONLines
-	spec.ValidatedKeys = format.DescribeKeys(spec, "")
+	spec.ValidatedKeys, spec.Tables = format.DescribeKeys(spec, ""), format.SummarizeRows(chunk.CountRows())
 	spec.Sha256, spec.Root = formatDigest(uint32(chunk.Content)), formatRoot(uint32(chunk.Content))
 }
 

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
@@ -49,9 +51,17 @@ func (t *partTable) describeParts(chunk scenario.Chunk, spec *pb.ChunkSpec, part
 		if t.numbers[part] == 0 {
 			t.numbers[part], t.ranges = firstPartObject+uint32(len(t.ranges)), append(t.ranges, part)
 		}
-		keyCount := chunk.End - chunk.Start
+		keyCount, digest := chunk.End-chunk.Start, formatDigest(t.numbers[part])
 		keys := &pb.KeyRange{Start: chunk.Start + parts.GetBoundary(keyCount, count, index), End: chunk.Start + parts.GetBoundary(keyCount, count, index+1)}
-		spec.Parts = append(spec.Parts, &pb.ChunkPart{Size: part.size, Sha256: formatDigest(t.numbers[part]), Root: formatRoot(t.numbers[part]), Keys: keys})
+		state := digest + strings.Repeat("00", int((offset+part.size)%sha256.BlockSize))
+		if index == count-1 {
+			state = spec.Sha256
+		}
+		rowCount := parts.GetBoundary(chunk.CountRows(), count, index+1) - parts.GetBoundary(chunk.CountRows(), count, index)
+		spec.Parts = append(spec.Parts, &pb.ChunkPart{
+			Size: part.size, Sha256: digest, Root: formatRoot(t.numbers[part]), Keys: keys,
+			Sha256State: state, RowSpans: []*pb.RowSpan{{Offset: offset, Size: part.size, Keys: keys, RowCount: rowCount}},
+		})
 	}
 	if count > 0 {
 		spec.PartsDigest = parts.ComputeDigest(spec)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,8 @@ const (
 	maxConcurrentChunkChecks = 16
 	// maxCheckedChunks bounds one call's hold of the driver's mutex.
 	maxCheckedChunks = 4096
+	// minAnswerTime is the part of a call's timeout that the checks leave for the answer.
+	minAnswerTime = 500 * time.Millisecond
 )
 
 var errOverdueCheck = errors.New("the call has timed out")
@@ -52,8 +55,11 @@ func (s *apiService) CheckChunks(ctx context.Context, request *pb.CheckChunksReq
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := reserveAnswerTime(ctx)
-	defer cancel()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-minAnswerTime))
+		defer cancel()
+	}
 	schemaHashes, failures := s.runChunkChecks(ctx, checks, request.GetDescription())
 	if cmp.Or(failures...) == nil {
 		_, failures = s.runChunkChecks(ctx, planMutualSchemaChecks(checks, schemaHashes), nil)

@@ -58,7 +58,7 @@ func NewService(process *process.Process, driver *driver.Driver, config Config) 
 		process: process, driver: driver, peers: config.Peers, committer: config.Committer,
 		objects: config.Objects, recovery: config.Recovery, origins: config.Origins,
 	}
-	s.submitter = submission.NewSubmitter(process, driver, config.Committer, s.checkSubmission)
+	s.submitter = submission.NewSubmitter(process, driver, config.Committer, s.checkChange)
 	return Service{s}
 }
 

@@ -69,6 +69,9 @@ func (v Version) HasParts() bool {
 // PartSpecs describes the parts that a split of the version would create. The result is never modified.
 func (v Version) PartSpecs() []*pb.CatalogVersion { return v.getDetails().GetPartSpecs() }
 
+// PartClaims is what the holders of a pending part confirm, or nil. The result is never modified.
+func (v Version) PartClaims() *pb.PartClaims { return v.getDetails().GetPartClaims() }
+
 // OriginChecksum is that of pb.ChunkSpec while the version is pending, or zero.
 func (v Version) OriginChecksum() uint64 { return v.getDetails().GetOriginChecksum() }
 
@@ -105,7 +108,8 @@ func (c *Catalog) applySplitVersion(id uint64) error {
 	for index, spec := range version.PartSpecs() {
 		part, err := DecodeVersion(&pb.CatalogVersion{
 			Id: c.lastVersion + 1 + uint64(index), Start: spec.GetStart(), End: spec.GetEnd(), Size: spec.GetSize(), Url: version.URL(), Format: spec.GetFormat(),
-			Sha256: spec.GetSha256(), Root: spec.GetRoot(), RootSource: pb.RootSource_ROOT_SOURCE_PUBLISHER, Details: &pb.VersionDetails{Parent: id, Offset: offset},
+			Sha256: spec.GetSha256(), Root: spec.GetRoot(), RootSource: pb.RootSource_ROOT_SOURCE_PUBLISHER,
+			Details: &pb.VersionDetails{Parent: id, Offset: offset, PartClaims: spec.GetDetails().GetPartClaims()},
 		}, version.Dataset())
 		if err != nil {
 			return err
@@ -141,7 +145,10 @@ func (c *Catalog) publishParts(version Version) {
 		c.removeDetails(version)
 	}
 	for _, part := range c.listParts(version) {
-		c.updateVersion(part, func() { part.phase, part.change, part.visibleFrom = Visible, Change{}, version.VisibleFrom() })
+		c.updateVersion(part, func() {
+			part.phase, part.change, part.visibleFrom = Visible, Change{}, version.VisibleFrom()
+			part.setDetails(&pb.VersionDetails{Parent: version.id, Offset: part.Offset()})
+		})
 	}
 }
 

@@ -248,12 +248,15 @@ func (v Version) hasContentsOf(other Version) bool {
 		(v.Format() == other.Format() || v.Format() == formatUnknown || other.Format() == formatUnknown)
 }
 
-// inheritDescription returns a copy that has the format and the trusted root of current, unless the request states its own.
+// inheritDescription returns a copy that has the tables of current, and its format and trusted root unless the request states its own.
 func (v Version) inheritDescription(current Version) Version {
 	inheriting := *v.versionRow
 	inheriting.format = cmp.Or(v.format, current.format)
 	if !v.HasRoot() && current.HasTrustedRoot() {
 		inheriting.root, inheriting.rootSource = current.root, current.rootSource
+	}
+	if current.HasTables() {
+		Version{&inheriting}.setTables(current.Tables())
 	}
 	return Version{&inheriting}
 }
@@ -288,7 +291,8 @@ func (r *resolver) matchVisible(requested contents) (matched []Version, err erro
 // URL, root or flag makes it another request: it may correct the mistake for which that change will fail.
 func (r *resolver) isIdenticalTo(d difference, pending Change) bool {
 	return slices.Equal(d.change.requestedKeys, pending.requestedKeys) && slices.Equal(d.change.removes, pending.removes) &&
-		slices.EqualFunc(d.change.adds, pending.adds, Version.repeatsAddition) && !slices.ContainsFunc(pending.adds, r.waivesCheckOf)
+		slices.EqualFunc(d.change.adds, pending.adds, Version.repeatsAddition) && !slices.ContainsFunc(pending.adds, r.waivesCheckOf) &&
+		!r.statesOtherTables(pending)
 }
 
 // waivesCheckOf reports whether a pending version can still fail a check from which the request is exempt.
@@ -321,6 +325,9 @@ func (r *resolver) validateAdditions(change Change) error {
 	if err := r.dataset.resolveFormats(change.adds, request.GetDetectedFormats()); err != nil {
 		return err
 	}
+	if err := r.resolveTables(change); err != nil {
+		return err
+	}
 	if !request.GetAllowSchemaChange() {
 		if err := change.checkTablesRemain(); err != nil {
 			return err
@@ -329,18 +336,17 @@ func (r *resolver) validateAdditions(change Change) error {
 	if request.GetAllowShrink() || len(change.adds) == 0 || len(change.removes) == 0 {
 		return nil
 	}
-	change.requireTableChecks()
 	for _, shrinkage := range replacement.New(describeSizes(change.adds), nil).CompareWith(describeSizes(change.removes)) {
 		if !request.GetAllowEmpty() || !shrinkage.HasOnlyEmptyChunks() {
 			return Errorf(Conflict, "%v", shrinkage.BuildError())
 		}
 	}
-	return nil
+	return change.compareKnownTables()
 }
 
 func describeSizes(versions []Version) (chunks []*pb.ChunkSpec) {
 	for _, version := range versions {
-		chunks = append(chunks, &pb.ChunkSpec{Start: version.start, End: version.end, Size: version.size, Format: version.Format(), Sha256: hex.EncodeToString(version.sha256[:])})
+		chunks = append(chunks, &pb.ChunkSpec{Start: version.start, End: version.end, Size: version.size, Format: version.Format(), Sha256: hex.EncodeToString(version.sha256[:]), Tables: version.Tables()})
 	}
 	return chunks
 }

@@ -46,8 +46,13 @@ func (r *resolver) selectPartSpecs(change Change, requested map[int64]*pb.ChunkS
 			return nil
 		}
 		for _, part := range parts {
+			var details *pb.VersionDetails
+			if claims := part.PartClaims(); claims != nil {
+				details = &pb.VersionDetails{PartClaims: claims}
+			}
 			selected[version] = append(selected[version], &pb.CatalogVersion{
 				Start: part.Start(), End: part.End(), Size: part.Size(), Format: part.Format(), Sha256: slices.Clone(part.SHA256Bytes()), Root: slices.Clone(part.RootBytes()),
+				Details: details,
 			})
 		}
 	}
@@ -60,14 +65,18 @@ func parseParts(version Version, requested *pb.ChunkSpec) (versions []Version) {
 	if len(requested.GetParts()) == 0 {
 		return nil
 	}
-	chunk := version.ToSpec()
+	chunk := version.ToSpecWithTables()
 	if chunk.Parts, chunk.PartsDigest = requested.GetParts(), requested.GetPartsDigest(); !version.HasRoot() || parts.Validate(chunk) != nil {
 		return nil
 	}
+	claims := parts.ListClaims(chunk)
 	for index := range chunk.GetParts() {
 		part, err := parseChunk(version.Dataset(), parts.ToSpec(chunk, index))
 		if err != nil || !part.HasRoot() {
 			return nil
+		}
+		if claims != nil {
+			part.setDetails(&pb.VersionDetails{PartClaims: claims[index]})
 		}
 		versions = append(versions, part)
 	}

@@ -41,6 +41,7 @@ func (v Version) HasTrustedRoot() bool {
 func (v Version) buildRestoredVersion(dataset Dataset) Version {
 	restored := Version{&versionRow{dataset: dataset, start: v.start, end: v.end, size: v.size, sha256: v.sha256, format: v.format, object: v.object}}
 	restored.setURL(v.URL())
+	restored.setTables(v.Tables())
 	if v.HasTrustedRoot() {
 		restored.root, restored.rootSource = v.root, v.rootSource
 	}
@@ -89,7 +90,7 @@ func (c Change) encodeRevertContents() []byte {
 			start: version.start, end: version.end, size: version.size, sha256: version.sha256,
 			root: version.root, rootSource: version.rootSource, format: version.format, object: version.object,
 		}})
-		record.Url = version.URL()
+		record.Url, record.Tables = version.URL(), version.Tables()
 		if version.HasParts() {
 			record.Id = version.ID()
 		}

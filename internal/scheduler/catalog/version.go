@@ -151,7 +151,7 @@ func (v Version) fillRecord(record *pb.CatalogVersion) {
 		Id: v.id, Start: v.start, End: v.end, Size: v.size, Url: v.URL(), Sha256: v.sha256[:], Format: v.Format(),
 		RootSource: v.RootSource(), Patch: v.Patch().ToProto(), ObjectState: v.Object(), SchemaHash: v.SchemaHash(), NeedsSchemaCheck: v.needsSchemaCheck,
 		Phase: uint32(v.phase), VisibleFrom: v.visibleFrom, ReplacedAt: v.ReplacedAt(), Stamp: v.stamp.number, StampChange: v.stamp.change,
-		Details: v.getDetails(), NeedsTableCheck: v.needsTableCheck,
+		Details: v.getDetails(), NeedsTableCheck: v.needsTableCheck, Tables: v.Tables(),
 	}
 	if v.HasRoot() {
 		record.Root = v.root[:]
@@ -177,6 +177,7 @@ func DecodeVersion(record *pb.CatalogVersion, dataset Dataset) (version Version,
 	copy(version.root[:], root)
 	version.setURL(record.GetUrl())
 	version.setSchemaHash(record.GetSchemaHash())
+	version.setTables(record.GetTables())
 	patch, err := parsePatch(record.GetPatch())
 	version.setRare(rareFields{patch, cloneDetails(record.GetDetails()), record.GetReplacedAt()})
 	return version, err

@@ -12,7 +12,8 @@ import (
 // This file defines pb.CatalogCheckpointRecord.version_page, which is a stored format. A page
 // holds versions without rare fields, and is decoded independently of all others.
 
-const schemaCheckBit, tableCheckBit = 1, 2
+// With tableNamesBit, which only the first row of a group can have, the names of that group's tables follow the row.
+const schemaCheckBit, tableCheckBit, tableNamesBit = 1, 2, 4
 
 // pageGroup is stored once in each page, after the index in the first row that has it.
 type pageGroup struct {
@@ -28,13 +29,14 @@ func appendVersionPage(page []byte, rows []versionRow) []byte {
 		if row.rare != nil {
 			continue
 		}
-		group := pageGroup{row.dataset, row.common}
+		group, newTableNames := pageGroup{row.dataset, row.common}, ""
 		if groupIndex := slices.Index(groups, group); groupIndex >= 0 {
 			page = varints.Append(page, uint64(groupIndex))
 		} else {
 			common := Version{row}.getCommon()
 			page = varints.Append(page, uint64(len(groups)), row.dataset.id, common.schemaHash, uint64(len(common.urlPrefix)))
 			page, groups = append(page, common.urlPrefix...), append(groups, group)
+			newTableNames = common.tableNames
 		}
 		var checkBits uint64
 		if row.needsSchemaCheck {
@@ -43,11 +45,17 @@ func appendVersionPage(page []byte, rows []versionRow) []byte {
 		if row.needsTableCheck {
 			checkBits |= tableCheckBit
 		}
+		if newTableNames != "" {
+			checkBits |= tableNamesBit
+		}
 		// The exclusive or of two close numbers is small.
 		page = varints.Append(page, row.id^previous.id, uint64(row.start^previous.end), uint64(row.end-row.start), uint64(row.size),
 			row.visibleFrom^previous.visibleFrom, row.stamp.number^row.visibleFrom, row.stamp.change^previous.stamp.change,
-			uint64(row.phase), uint64(row.format), uint64(row.object), uint64(row.rootSource), checkBits, uint64(row.urlHashIndex), uint64(len(row.urlSuffix)))
-		page, previous = append(append(append(page, row.urlSuffix...), row.sha256[:]...), row.root[:]...), row
+			uint64(row.phase), uint64(row.format), uint64(row.object), uint64(row.rootSource), checkBits, uint64(row.urlHashIndex), uint64(len(row.packed)))
+		page, previous = append(append(append(page, row.packed...), row.sha256[:]...), row.root[:]...), row
+		if newTableNames != "" {
+			page = append(varints.Append(page, uint64(len(newTableNames))), newTableNames...)
+		}
 	}
 	return page
 }
@@ -74,11 +82,17 @@ func (c *Catalog) decodeVersionPage(page []byte) ([]Version, error) {
 		row.phase, row.format, row.object, row.rootSource = Phase(reader.ReadUint()), uint8(reader.ReadUint()), uint8(reader.ReadUint()), uint8(reader.ReadUint())
 		checkBits := reader.ReadUint()
 		row.needsSchemaCheck, row.needsTableCheck = checkBits&schemaCheckBit != 0, checkBits&tableCheckBit != 0
-		row.urlHashIndex, row.urlSuffix = uint16(reader.ReadUint()), string(reader.ReadBytes(reader.ReadUint()))
+		row.urlHashIndex, row.packed = uint16(reader.ReadUint()), string(reader.ReadBytes(reader.ReadUint()))
 		copy(row.sha256[:], reader.ReadBytes(uint64(len(row.sha256))))
 		copy(row.root[:], reader.ReadBytes(uint64(len(row.root))))
-		if row.phase > Expired || int(row.urlHashIndex) > len(row.urlSuffix)+1 {
-			return nil, fmt.Errorf("version %d has phase %d, and its hash at index %d of a URL suffix of %d bytes", row.id, row.phase, row.urlHashIndex, len(row.urlSuffix))
+		if checkBits&tableNamesBit != 0 {
+			common := row.common.Value()
+			common.tableNames = string(reader.ReadBytes(reader.ReadUint()))
+			row.common = unique.Make(common)
+			groups[groupIndex].common = row.common
+		}
+		if _, urlSuffix := (Version{row}).splitPacked(); row.phase > Expired || int(row.urlHashIndex) > len(urlSuffix)+1 {
+			return nil, fmt.Errorf("version %d has phase %d, and its hash at index %d of a URL suffix of %d bytes", row.id, row.phase, row.urlHashIndex, len(urlSuffix))
 		}
 		versions, previous = append(versions, Version{row}), row
 	}

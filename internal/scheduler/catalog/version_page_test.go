@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -30,6 +31,9 @@ func FuzzVersionSurvivesItsRowAndItsPage(f *testing.F) {
 				Format: pb.ChunkFormat_CHUNK_FORMAT_PARQUET, RootSource: pb.RootSource_ROOT_SOURCE_ORIGIN, ObjectState: ObjectAdopted, Phase: uint32(Visible), NeedsSchemaCheck: index == 1, NeedsTableCheck: index == 0,
 				VisibleFrom: number + 5*index, Stamp: number + 6, StampChange: 7 * index, SchemaHash: index % 2,
 			})
+			records[index].Tables = [][]*pb.TableSummary{
+				{{Name: "a.b", Format: format.JSONLines, RowCount: 300, Size: 1 << 40}, {Name: "c", Format: format.Parquet}}, nil, format.SummarizeRows(128),
+			}[(index+number)%3]
 			version, err := DecodeVersion(records[index], dataset)
 			require.NoError(t, err)
 			rows = append(rows, *version.versionRow)

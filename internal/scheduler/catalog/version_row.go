@@ -22,9 +22,9 @@ type versionRow struct {
 	// rare is nil if all its fields are zero. It is replaced rather than modified.
 	rare   *rareFields
 	common unique.Handle[commonFields]
-	// The URL is common.urlPrefix and urlSuffix. Unless urlHashIndex is zero, sha256
-	// is inserted in hexadecimal before byte urlHashIndex-1 of urlSuffix.
-	urlSuffix    string
+	// packed is the numbers of the tables, if common has their names, and then the URL's suffix. The URL is common.urlPrefix
+	// and that suffix. Unless urlHashIndex is zero, sha256 is inserted in hexadecimal before byte urlHashIndex-1 of the suffix.
+	packed       string
 	urlHashIndex uint16
 	phase        Phase
 	// These are a pb.ChunkFormat, a pb.ObjectState and a pb.RootSource.
@@ -47,6 +47,8 @@ type versionRow struct {
 type commonFields struct {
 	urlPrefix  string
 	schemaHash uint64
+	// tableNames is empty if the tables are unknown; see version_tables.go.
+	tableNames string
 }
 
 // rareFields are zero for most versions.
@@ -105,20 +107,23 @@ func (v Version) Key() int64 { return v.start }
 
 // setURL must follow the assignment of sha256.
 func (v Version) setURL(objectURL string) {
-	prefixLength := findCommonPrefixLength(objectURL)
-	v.common = unique.Make(commonFields{objectURL[:prefixLength], v.SchemaHash()})
+	prefixLength, common := findCommonPrefixLength(objectURL), v.getCommon()
+	tableNumbers, _ := v.splitPacked()
+	common.urlPrefix = objectURL[:prefixLength]
 	var hash [2 * sha256.Size]byte
 	hex.Encode(hash[:], v.sha256[:])
-	v.urlSuffix, v.urlHashIndex = objectURL[prefixLength:], 0
-	if before, after, found := strings.Cut(v.urlSuffix, string(hash[:])); found && len(before) < math.MaxUint16 {
-		v.urlSuffix, v.urlHashIndex = before+after, uint16(len(before)+1)
+	suffix := objectURL[prefixLength:]
+	v.common, v.urlHashIndex = unique.Make(common), 0
+	if before, after, found := strings.Cut(suffix, string(hash[:])); found && len(before) < math.MaxUint16 {
+		suffix, v.urlHashIndex = before+after, uint16(len(before)+1)
 	}
-	v.urlSuffix = strings.Clone(v.urlSuffix)
+	v.packed = strings.Clone(tableNumbers + suffix)
 }
 
 func (v Version) setSchemaHash(schemaHash uint64) {
-	if schemaHash != v.SchemaHash() {
-		v.common = unique.Make(commonFields{v.getCommon().urlPrefix, schemaHash})
+	if common := v.getCommon(); schemaHash != common.schemaHash {
+		common.schemaHash = schemaHash
+		v.common = unique.Make(common)
 	}
 }
 
@@ -139,9 +144,10 @@ func findCommonPrefixLength(objectURL string) (length int) {
 
 func (v Version) appendURL(buffer []byte) []byte {
 	buffer = append(buffer, v.getCommon().urlPrefix...)
+	_, suffix := v.splitPacked()
 	if v.urlHashIndex == 0 {
-		return append(buffer, v.urlSuffix...)
+		return append(buffer, suffix...)
 	}
-	buffer = hex.AppendEncode(append(buffer, v.urlSuffix[:v.urlHashIndex-1]...), v.sha256[:])
-	return append(buffer, v.urlSuffix[v.urlHashIndex-1:]...)
+	buffer = hex.AppendEncode(append(buffer, suffix[:v.urlHashIndex-1]...), v.sha256[:])
+	return append(buffer, suffix[v.urlHashIndex-1:]...)
 }

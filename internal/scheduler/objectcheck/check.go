@@ -117,7 +117,8 @@ func (c *Checker) checkObject(ctx context.Context, check schedulercore.ObjectChe
 }
 
 func isContentsError(err error) bool {
-	return format.IsInvalid(err) || errors.Is(err, errOtherContents) || errors.Is(err, errOtherSchema) || errors.Is(err, replacement.ErrShrink)
+	return format.IsInvalid(err) || errors.Is(err, errOtherContents) || errors.Is(err, errOtherSchema) || errors.Is(err, replacement.ErrShrink) ||
+		errors.Is(err, format.ErrOtherTables)
 }
 
 // isInconclusive returns pb.ObjectReport.Inconclusive.

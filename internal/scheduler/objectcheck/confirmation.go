@@ -37,18 +37,14 @@ func (c *Checker) confirmDescribedObject(ctx context.Context, check schedulercor
 	if err != nil || !check.ReadsContents || check.IsBackground || check.DetectsFormat {
 		return nil
 	}
-	isAttested := (check.Spec.GetOriginChecksum() != 0 || check.AcceptsOriginSHA256) && c.isObjectAttested(ctx, check.Spec, check.NeedsSHA256)
+	isAttested := (check.Spec.GetOriginChecksum() != 0 || check.AcceptsOriginSHA256) && c.isObjectAttested(ctx, check.Spec)
 	if !isAttested && (check.NeedsSHA256 || !c.matchesRoot(ctx, check.Spec, root)) {
 		return nil
 	}
 	return &pb.ObjectReport{Version: check.Version, State: catalog.ObjectVerified, Root: root[:], Format: check.Spec.GetFormat(), Sha256Valid: check.NeedsSHA256}
 }
 
-// isObjectAttested accepts no CRC if needsSHA256 is set, because only the publisher connects that with the SHA-256.
-func (c *Checker) isObjectAttested(ctx context.Context, object *pb.ChunkSpec, needsSHA256 bool) bool {
-	if needsSHA256 {
-		object = &pb.ChunkSpec{Url: object.GetUrl(), Size: object.GetSize(), Sha256: object.GetSha256()}
-	}
+func (c *Checker) isObjectAttested(ctx context.Context, object *pb.ChunkSpec) bool {
 	ctx, cancel := context.WithTimeout(ctx, c.process.GetTimeout())
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)

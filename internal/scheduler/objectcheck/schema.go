@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -73,7 +75,8 @@ func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash
 	}
 	references := slices.Concat(check.RemovedSchemas, check.NeighborSchemas)
 	for index := range references {
-		if references[index].SchemaHash == hash && !references[index].IsPending {
+		// A reference with tables has a hash of this release.
+		if references[index].SchemaHash == hash && !references[index].IsPending && len(references[index].Spec.GetTables()) == 0 {
 			references[index].SchemaHash = c.refreshSchemaHash(ctx, references[index])
 		}
 	}
@@ -157,5 +160,27 @@ func (c *Checker) CheckDescription(ctx context.Context, check schedulercore.Obje
 			return err
 		}
 	}
-	return c.compareTables(ctx, check, nil, description)
+	if len(check.Spec.GetTables()) == 0 {
+		check.Spec.Tables = convertDescription(description)
+	}
+	if len(check.Spec.GetTables()) == 0 {
+		return nil
+	}
+	return c.compareTables(ctx, check, nil)
+}
+
+// convertDescription returns the tables that a client of v0.5.0 has described.
+func convertDescription(description *pb.TableDescription) (tables []*pb.TableSummary) {
+	sizes, jsonRowCounts := description.GetTableSizes(), description.GetJsonRowCounts()
+	if len(sizes) == 0 {
+		sizes = jsonRowCounts
+	}
+	for fileName, size := range sizes {
+		table := format.Table{Name: strings.TrimSuffix(fileName, path.Ext(fileName)), Format: format.GetByExtension(fileName), Size: size}
+		if table.Format == format.JSONLines {
+			size = jsonRowCounts[fileName]
+		}
+		tables = append(tables, table.Summarize(size))
+	}
+	return tables
 }

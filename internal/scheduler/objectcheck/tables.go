@@ -3,14 +3,11 @@ package objectcheck
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
-	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -69,7 +66,7 @@ func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectChe
 	if check.Spec.GetFormat() == format.JSONLines {
 		// A cached count does not show that the object exists.
 		first := func() error { return c.copyWithRetries(object, io.Discard, min(object.Size, 1), probeRetryTimeout) }
-		second := func() error { return c.compareTables(ctx, check, nil, nil) }
+		second := func() error { return c.compareTables(ctx, check, nil) }
 		if c.isCountRunning(check.Spec) {
 			// The probe may wait for the origin until that count has ended.
 			first, second = second, first
@@ -93,67 +90,41 @@ func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectChe
 	if tables.ValidatesKeys {
 		if hasRows, err := format.ValidateKeys(file, check.Spec, check.KeyField, tables.ReadsJSONTables); err != nil {
 			return err
-		} else if check.NeedsRows && !hasRows {
+		} else if check.NeedsRows && (!hasRows || len(check.Spec.GetTables()) > 0 && !format.HasRows(check.Spec.GetTables())) {
 			return errNoRows
 		}
 	}
-	if err := c.compareTables(ctx, check, file, nil); err != nil {
+	if err := checkStatedTables(check, file); err != nil {
 		return err
 	}
-	report.FootersValid, report.JsonTablesValid = tables.ValidatesKeys, tables.ValidatesKeys && tables.ReadsJSONTables
+	if err := c.compareTables(ctx, check, file); err != nil {
+		return err
+	}
+	report.FootersValid = tables.ValidatesKeys
+	report.JsonTablesValid = tables.ValidatesKeys && (tables.ReadsJSONTables || tables.ChecksRowSpans)
 	report.AcceptedSchema = &pb.AcceptSchema{Version: check.Version, SchemaHash: hash, HadReferences: len(tables.RemovedSchemas)+len(tables.NeighborSchemas) > 0}
 	return nil
 }
 
-// compareTables applies the rule of package replacement to each table of the added chunks: to the sizes of those that
-// keep their format, and then to the rows. A Parquet or ZIP chunk in check.Spec needs its file or its description.
-func (c *Checker) compareTables(ctx context.Context, check schedulercore.ObjectCheck, file *io.SectionReader, description *pb.TableDescription) error {
-	addedChunks, removedChunks := check.Tables.AddedChunks, check.Tables.RemovedChunks
-	markOverwritten(removedChunks, addedChunks)
-	addedSizes, removedSizes := make([]map[string]int64, len(addedChunks)), make([]map[string]int64, len(removedChunks))
-	reads, readContext := errgroup.WithContext(ctx)
-	reads.SetLimit(maxConcurrentTableReads)
-	for index, chunk := range addedChunks {
-		reads.Go(func() (err error) {
-			switch isOwn := chunk.GetStart() == check.Spec.GetStart(); {
-			case isOwn && file != nil:
-				addedSizes[index], err = format.ReadTableSizes(file, check.Spec.GetFormat())
-			case isOwn:
-				addedSizes[index] = description.GetTableSizes()
-			case format.HasSchema(chunk.GetFormat()):
-				addedSizes[index], err = c.readSiblingSizes(readContext, chunk)
-			}
-			return err
-		})
+// checkStatedTables compares what the publisher of a Parquet or ZIP chunk has stated with its directory and footers. Holders count JSON Lines.
+func checkStatedTables(check schedulercore.ObjectCheck, file *io.SectionReader) error {
+	stated := check.Spec.GetTables()
+	if len(stated) == 0 {
+		return nil
 	}
-	// Only a read of the whole object verifies the rows in the origin's footer. A check without a version is part of a
-	// call whose timeout that read or a worker's limits could exceed, and the check of the pending version repeats it.
-	first := copiesFirst
-	if check.Version == 0 {
-		first = originFirst
+	actual, err := format.ReadTables(file, check.Spec.GetFormat())
+	if err != nil {
+		return err
 	}
-	for index, reference := range removedChunks {
-		if format.HasSchema(reference.Spec.GetFormat()) {
-			reads.Go(func() (err error) {
-				removedSizes[index], err = readReference(readContext, c, reference, first, shrinkRemedy, format.ReadTableSizes, nil)
-				return err
-			})
+	for index, table := range actual[:min(len(actual), len(stated))] {
+		if table.GetFormat() == format.JSONLines {
+			table.RowCount = stated[index].GetRowCount()
 		}
 	}
-	if err := reads.Wait(); err != nil {
+	if err := format.CompareStatedTables(stated, actual); err != nil || !check.Tables.ChecksRowSpans {
 		return err
 	}
-	added, removed := replacement.TableSizes{}, replacement.TableSizes{}
-	for index, chunk := range addedChunks {
-		added.AddChunk(chunk, addedSizes[index])
-	}
-	for index, reference := range removedChunks {
-		removed.AddChunk(reference.Spec, removedSizes[index])
-	}
-	if err := added.CompareWith(removed); err != nil && (check.NeedsRows || !added.IsEmpty()) {
-		return err
-	}
-	return c.compareRows(ctx, check, description, addedSizes, removedSizes)
+	return parts.CheckRowSpans(check.Spec, check.Tables.RowSpans, file)
 }
 
 // markOverwritten sets HasWrongObject of each of removed at whose URL one of added has other bytes. An object of equal size would pass for it.
@@ -167,18 +138,6 @@ func markOverwritten(removed []schedulercore.Reference, added []*pb.ChunkSpec) {
 			removed[index].HasWrongObject = true
 		}
 	}
-}
-
-// readSiblingSizes does not wrap its error, because the sibling's own check classifies that.
-func (c *Checker) readSiblingSizes(ctx context.Context, chunk *pb.ChunkSpec) (sizes map[string]int64, _ error) {
-	object, err := c.openObject(ctx, chunk)
-	if err == nil {
-		sizes, err = format.ReadTableSizes(openCachedObject(object), chunk.GetFormat())
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read the tables of chunk %d:%d: %s", chunk.GetStart(), chunk.GetEnd(), err.Error())
-	}
-	return sizes, nil
 }
 
 func openCachedObject(object origin.ObjectReader) *io.SectionReader {

@@ -24,7 +24,7 @@ import (
 
 // readServedRowCounts reads the chunk published from an origin that answers the request for the whole
 // object from whole, and all others from ranged. It sends 10 kB after each interval.
-func readServedRowCounts(t *testing.T, published, ranged, whole string, interval time.Duration) (map[string]int64, error) {
+func readServedRowCounts(t *testing.T, published, ranged, whole string, interval time.Duration) ([]*pb.TableSummary, error) {
 	client := &origin.Client{HTTP: &http.Client{Transport: transportFunc(func(request *http.Request) (*http.Response, error) {
 		content, recorder := ranged, httptest.NewRecorder()
 		if header := request.Header.Get("Range"); header == "" || strings.HasPrefix(header, "bytes=0-") && header != "bytes=0-3" {
@@ -37,7 +37,7 @@ func readServedRowCounts(t *testing.T, published, ranged, whole string, interval
 	})}}
 	spec := &pb.ChunkSpec{Url: "http://origin.test/rows", Size: int64(len(published)), Sha256: fmt.Sprintf("%x", sha256.Sum256([]byte(published))), Format: format.Parquet}
 	object := origin.ObjectReader{Context: t.Context(), Client: client, URL: spec.GetUrl(), Size: spec.GetSize(), StallTimeout: time.Minute}
-	return readVerifiedObject(&Checker{objectVerifications: semaphore.NewWeighted(1)}, object, spec, format.ReadTableSizes)
+	return readVerifiedObject(&Checker{objectVerifications: semaphore.NewWeighted(1)}, object, spec, format.ReadTables)
 }
 
 func encodePaddedRows(t *testing.T, rowCount int) string {
@@ -51,7 +51,7 @@ func TestFooterInTheOriginCountsOnlyIfItHasThePublishedBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		counts, err := readServedRowCounts(t, published, published, published, time.Millisecond)
 		require.NoError(t, err)
-		assert.Equal(t, map[string]int64{".parquet": 1000}, counts)
+		assert.Equal(t, format.SummarizeRows(1000), counts)
 		_, err = readServedRowCounts(t, invalid, invalid, invalid, time.Millisecond)
 		assert.ErrorIs(t, err, format.ErrInvalidParquet, "an earlier release has published it")
 
@@ -83,6 +83,6 @@ func TestVerificationOutlastsItsShareOfASlowOrigin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		counts, err := readServedRowCounts(t, published, published, published, 10_000*time.Second/bytesPerSecond)
 		require.NoError(t, err)
-		assert.Equal(t, map[string]int64{".parquet": 1}, counts)
+		assert.Equal(t, format.SummarizeRows(1), counts)
 	})
 }

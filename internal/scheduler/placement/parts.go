@@ -85,9 +85,19 @@ func (s *State) ArePartsHeld(version Version) bool {
 	return len(version.PartSpecs()) > 0 && !s.needsObjectRead(version) && !slices.ContainsFunc(version.PartSpecs(), isMissing)
 }
 
-// IsHeldForOtherContents reports whether workers may reuse bytes with digest that came from another object than that of version.
-func (s *State) IsHeldForOtherContents(digest [sha256.Size]byte, version Version) bool {
-	return slices.ContainsFunc(s.listFormerVersions(digest), func(former Version) bool { return former.GetWhole().SHA256() != version.SHA256() })
+// HasPartClaims reports whether a pending version has parts, or descriptions of them, whose holders confirm its SHA-256.
+func (v Version) HasPartClaims() bool {
+	if specs := v.PartSpecs(); len(specs) > 0 {
+		return specs[0].GetDetails().GetPartClaims() != nil
+	}
+	return v.HasParts() && v.Parts()[0].PartClaims() != nil
+}
+
+// ArePartsReadFromObject reports whether the first copy of each part has come from the origin, or
+// else a former version has shown that the object has its SHA-256.
+func (s *State) ArePartsReadFromObject(version Version) bool {
+	// With a patch, workers may reuse held parts until a scheduler's check ends.
+	return s.needsObjectRead(version) && version.Patch() == nil || s.wasObjectVerified(version)
 }
 
 // PartCharges sums the charges of all replicas of parts, including the retained ones.
@@ -200,7 +210,7 @@ func (s *State) indexSplitVersion(version Version) {
 // describeParts completes the order of a part, or of a whole copy that can be joined from parts.
 func (v Version) describeParts(order *pb.DownloadOrder) {
 	if parent := v.Parent(); !parent.IsZero() {
-		order.PartOffset, order.ObjectSize = v.Offset(), parent.Size()
+		order.PartOffset, order.ObjectSize, order.PartClaims = v.Offset(), parent.Size(), v.PartClaims()
 	}
 	for _, part := range v.Parts() {
 		order.Parts = append(order.Parts, &pb.JoinedPart{Version: part.ID(), Size: part.Size(), Root: hex.EncodeToString(part.RootBytes())})
@@ -217,4 +227,15 @@ func (s *State) hasConsistentParts(version Version) bool {
 	}
 	isListed := func(replica Replica) bool { return replica.State() == Listed }
 	return isIndexed == (version.Phase() == catalog.Visible) && len(version.Parts()) > 0 && version.CountOperators(isListed) == 0
+}
+
+// ListRowSpans returns those of all parts of a pending version, or of their descriptions.
+func (v Version) ListRowSpans() (spans []*pb.RowSpan) {
+	for _, spec := range v.PartSpecs() {
+		spans = append(spans, spec.GetDetails().GetPartClaims().GetRowSpans()...)
+	}
+	for _, part := range v.Parts() {
+		spans = append(spans, part.PartClaims().GetRowSpans()...)
+	}
+	return spans
 }

@@ -77,6 +77,9 @@ func (v Version) CountOperators(matches func(Replica) bool) int {
 // ToDownloadOrder describes a live version to a worker.
 func (v Version) ToDownloadOrder(reason pb.Reason, number uint64) *pb.DownloadOrder {
 	order := &pb.DownloadOrder{Dataset: v.Dataset().Name(), KeyField: v.GetKeyField(), Chunk: v.ToSpec(), Reason: reason, Number: number, Published: v.HasPublishedBytes()}
+	if !v.HasPublishedBytes() {
+		order.Chunk.Tables = v.Tables()
+	}
 	v.describeParts(order)
 	return order
 }

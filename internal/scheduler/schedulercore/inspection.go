@@ -29,10 +29,10 @@ func describeStoredChunk(version placement.Version) StoredChunk {
 	return StoredChunk{Version: version.ID(), Spec: version.ToSpec(), KeyField: version.GetKeyField()}
 }
 
-// DescribeVersions returns the object and the range of each version.
+// DescribeVersions returns the object, the range and the tables of each version.
 func DescribeVersions(versions []catalog.Version) (specs []*pb.ChunkSpec) {
 	for _, version := range versions {
-		specs = append(specs, version.ToSpec())
+		specs = append(specs, version.ToSpecWithTables())
 	}
 	return specs
 }

@@ -79,7 +79,7 @@ func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration)
 	} else if task.inconclusiveDeadline = cmp.Or(task.inconclusiveDeadline, now+minInconclusiveCycles*l.settings.Cycle); now >= task.inconclusiveDeadline {
 		report.State = catalog.ObjectWrong
 	}
-	needsNextCheck := hasPassed && task.listMissingValidations() != 0 && !version.Change().IsBulk()
+	needsNextCheck := hasPassed && task.listMissingValidations(l.state) != 0 && !version.Change().IsBulk()
 	if isWrong && isPending || needsNextCheck || l.isAwaitingPublication(version) {
 		l.requestCycle(now)
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
-	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -22,7 +21,7 @@ const (
 	validationOfFooters validations = 1 << iota
 	// validationOfJSONTables replaces holders that do not read a ZIP chunk as tables.
 	validationOfJSONTables
-	// validationOfSHA256 replaces holders that have only parts.
+	// validationOfSHA256 replaces holders that have only parts, unless they confirm its states in bytes from the origin.
 	validationOfSHA256
 )
 
@@ -30,6 +29,9 @@ const (
 type TableCheck struct {
 	// ValidatesKeys requests format.ValidateKeys, with the argument ReadsJSONTables.
 	ValidatesKeys, ReadsJSONTables bool
+	// ChecksRowSpans requests parts.CheckRowSpans, which replaces ReadsJSONTables.
+	ChecksRowSpans bool
+	RowSpans       []*pb.RowSpan
 	// StatedSchemaHash must be that of the object, unless it is zero.
 	StatedSchemaHash uint64
 	// ComparesSchema applies the rule of catalog.SchemaReferences.
@@ -38,15 +40,6 @@ type TableCheck struct {
 	// AddedChunks must have no table that is much smaller than in RemovedChunks.
 	AddedChunks   []*pb.ChunkSpec
 	RemovedChunks []Reference
-}
-
-// CompareBytes compares the sizes of the objects of AddedChunks and RemovedChunks.
-func (c *TableCheck) CompareBytes() []replacement.Shrinkage {
-	var removed []*pb.ChunkSpec
-	for _, reference := range c.RemovedChunks {
-		removed = append(removed, reference.Spec)
-	}
-	return replacement.New(c.AddedChunks, nil).CompareBytesWith(removed)
 }
 
 // Reference is a chunk that an addition is compared with.
@@ -64,7 +57,7 @@ type Reference struct {
 // DescribeReferences returns values that need no lock.
 func DescribeReferences(versions []catalog.Version) (references []Reference) {
 	for _, version := range versions {
-		references = append(references, Reference{version.ToSpec(), version.ID(), version.SchemaHash(), version.Object() == catalog.ObjectWrong, version.Phase() == catalog.Pending})
+		references = append(references, Reference{version.ToSpecWithTables(), version.ID(), version.SchemaHash(), version.Object() == catalog.ObjectWrong, version.Phase() == catalog.Pending})
 	}
 	return references
 }
@@ -88,11 +81,14 @@ func (c *TableCheck) confirmEqualHashes(references catalog.SchemaReferences, has
 
 // describeTableCheck returns nil if the version needs none, or its format is not yet known.
 func (l *leader) describeTableCheck(task *objectTask) *TableCheck {
-	version, missing := task.version, task.listMissingValidations()&^validationOfSHA256
+	version, missing := task.version, task.listMissingValidations(l.state)&^validationOfSHA256
 	if missing == 0 && !version.AwaitsSchemaCheck() || version.NeedsRoot() {
 		return nil
 	}
 	check := &TableCheck{ValidatesKeys: !version.WasVisible(), ReadsJSONTables: missing&validationOfJSONTables != 0, StatedSchemaHash: version.SchemaHash()}
+	if hasRowSpans(version) {
+		check.ReadsJSONTables, check.ChecksRowSpans, check.RowSpans = false, true, version.ListRowSpans()
+	}
 	dataset := l.state.Catalog().DatasetByID(version.Dataset().ID())
 	if version.AwaitsColumnCheck() {
 		check.RequireSchema(dataset, version.Start(), version.End(), false)
@@ -106,16 +102,21 @@ func (l *leader) describeTableCheck(task *objectTask) *TableCheck {
 	return check
 }
 
+// hasRowSpans reports whether the holders of a ZIP chunk's parts validate and count its JSON Lines tables.
+func hasRowSpans(version placement.Version) bool {
+	return version.Format() == format.Zip && version.HasTables() && version.HasPartClaims()
+}
+
 func mayNeedValidation(version placement.Version) bool {
 	return version.Phase() == catalog.Pending && (version.HasParts() || format.HasSchema(version.Format()) || version.NeedsRowCheck())
 }
 
-func (t *objectTask) listMissingValidations() (needed validations) {
+func (t *objectTask) listMissingValidations(state *placement.State) (needed validations) {
 	version := t.version
 	if version.Phase() != catalog.Pending || version.Change().IsDecided() {
 		return 0
 	}
-	if version.HasParts() && !version.HasPublishedBytes() {
+	if version.HasParts() && !version.HasPublishedBytes() && !(version.HasPartClaims() && state.ArePartsReadFromObject(version)) {
 		needed |= validationOfSHA256
 	}
 	if version.Format() == format.JSONLines && version.NeedsRowCheck() {
@@ -155,7 +156,7 @@ func (l *leader) explainMissingValidation(version placement.Version) string {
 	if mayNeedValidation(version) {
 		l.objects.getTask(version)
 	}
-	if task := l.objects.tasks[version]; task != nil && task.listMissingValidations() != 0 {
+	if task := l.objects.tasks[version]; task != nil && task.listMissingValidations(l.state) != 0 {
 		return "a scheduler has not yet validated its object in the origin"
 	}
 	return ""

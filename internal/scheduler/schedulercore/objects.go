@@ -140,7 +140,7 @@ func (l *leader) needsObjectHash(version placement.Version) bool {
 
 func (l *leader) needsPendingContents(task *objectTask) bool {
 	version := task.version
-	return version.Phase() == catalog.Pending && (!version.HasRoot() || l.needsObjectHash(version) || task.listMissingValidations()&validationOfSHA256 != 0)
+	return version.Phase() == catalog.Pending && (!version.HasRoot() || l.needsObjectHash(version) || task.listMissingValidations(l.state)&validationOfSHA256 != 0)
 }
 
 // maxShortCountBytes is the largest version whose count of JSON rows does not queue behind the hashes of other changes.
@@ -149,9 +149,9 @@ const maxShortCountBytes = 16 << 20
 func (l *leader) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
 	needsRoot := version.NeedsRoot()
-	missing := task.listMissingValidations()
+	missing := task.listMissingValidations(l.state)
 	isLongCount := missing&validationOfFooters != 0 && version.NeedsRowCheck() && version.Format() != format.Parquet && version.Size() > maxShortCountBytes
-	readsWholeObject := l.needsPendingContents(task) || missing&validationOfJSONTables != 0 || isLongCount
+	readsWholeObject := l.needsPendingContents(task) || missing&validationOfJSONTables != 0 && !hasRowSpans(version) || isLongCount
 	switch {
 	case readsWholeObject && version.Change().IsBulk():
 		return checkBulkContents
@@ -182,7 +182,7 @@ func (l *leader) startObjectChecks() {
 			running.counts[kind]++
 			check := ObjectCheck{
 				StoredChunk: describeStoredChunk(task.version), DetectsFormat: task.version.NeedsRoot(),
-				ReadsContents: task.version.Phase() == catalog.Visible || l.needsPendingContents(task), NeedsSHA256: task.listMissingValidations()&validationOfSHA256 != 0,
+				ReadsContents: task.version.Phase() == catalog.Visible || l.needsPendingContents(task), NeedsSHA256: task.listMissingValidations(l.state)&validationOfSHA256 != 0,
 				IsBackground: task.version.Phase() == catalog.Visible,
 				NeedsRows:    task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
@@ -194,8 +194,10 @@ func (l *leader) startObjectChecks() {
 			}
 			check.Spec.OriginChecksum = l.state.GetComparableChecksum(task.version)
 			check.AcceptsOriginSHA256 = check.IsPublished && !check.IsBackground && l.state.CanAttestObject(task.version)
-			l.requirePartHashes(task.version, check.Spec)
-			check.Tables = l.describeTableCheck(task)
+			requirePartHashes(task.version, check.Spec)
+			if check.Tables = l.describeTableCheck(task); check.Tables != nil {
+				check.Spec.Tables = task.version.Tables()
+			}
 			l.core.output.CheckObject(check)
 		}
 	}

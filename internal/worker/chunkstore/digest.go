@@ -1,10 +1,12 @@
 package chunkstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"hash"
 	"hash/crc32"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/pipeline"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -23,6 +26,7 @@ type digest struct {
 	sha256    hash.Hash
 	tree      proof.Builder
 	validator *format.Validator
+	claims    *parts.Verifier
 	blockSize int64
 	checksums []byte
 	// blockChecksum covers the bytes of the unfinished block.
@@ -33,13 +37,13 @@ type digest struct {
 func newDigest(order *pb.DownloadOrder) *digest {
 	return &digest{
 		order: order, sha256: sha256.New(), validator: format.NewValidator(order.Chunk, order.KeyField),
-		blockSize: chooseBlockSize(order.Chunk.Size),
+		claims: parts.NewVerifier(order), blockSize: chooseBlockSize(order.Chunk.Size),
 	}
 }
 
 // getConsumers returns the parts of the digest, which share no state.
-func (d *digest) getConsumers() [3]func(data []byte) {
-	return [...]func([]byte){d.hashObject, d.hashBlocks, d.validateRows}
+func (d *digest) getConsumers() [4]func(data []byte) {
+	return [...]func([]byte){d.hashObject, d.hashBlocks, d.validateRows, d.verifyClaims}
 }
 
 func (d *digest) consumeBytes(data []byte) {
@@ -68,6 +72,8 @@ func (d *digest) hashObject(data []byte) { d.sha256.Write(data) }
 // validateRows leaves its error to finish, which reports it only if the hash is right: a
 // damaged transfer must not be reported as a fault of the publisher's rows.
 func (d *digest) validateRows(data []byte) { _, _ = d.validator.Write(data) }
+
+func (d *digest) verifyClaims(data []byte) { _, _ = d.claims.Write(data) }
 
 func (d *digest) hashBlocks(data []byte) {
 	_, _ = d.tree.Write(data) // It never fails.
@@ -104,10 +110,13 @@ func (d *digest) finish(version uint64, file io.ReaderAt) (*metadata, []byte, er
 		return nil, nil, err
 	}
 	result, err := d.validator.Finish(file)
+	if err == nil {
+		err = cmp.Or(format.CompareStatedTables(chunk.Tables, result.Tables), d.claims.Finish(file, result.Index))
+	}
 	switch {
 	case format.MayBePublished(err) && d.order.Published:
 		// An earlier release has published the version unchecked, and it must remain repairable.
-	case format.IsInvalid(err):
+	case format.IsInvalid(err) || errors.Is(err, format.ErrOtherTables) || errors.Is(err, parts.ErrFalseClaim):
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidObject, err)
 	case err != nil:
 		return nil, nil, err

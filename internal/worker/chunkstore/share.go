@@ -72,17 +72,22 @@ func (s *Store) verifyOnDisk(ctx context.Context, path string, metadata *metadat
 	return ctx.Err()
 }
 
-// isValidFor reports whether the copy's metadata shows that it has the order's format and range.
+// isValidFor reports whether the copy's metadata shows that it has the order's format, range and claims.
 func (p *Pin) isValidFor(order *pb.DownloadOrder) bool {
 	index, chunk := p.Index(), order.Chunk
 	keyField := cmp.Or(order.KeyField, rows.DefaultKeyField)
+	hasStatedRows := func(rowCount int64) bool {
+		return format.CompareStatedTables(chunk.Tables, format.SummarizeRows(rowCount)) == nil
+	}
 	switch {
+	case order.PartClaims != nil:
+		return false
 	case chunk.Format == format.Opaque:
 		return index == nil
 	case chunk.Format == format.Parquet:
 		summary, err := format.ValidateParquet(io.NewSectionReader(p, 0, p.Size()), chunk, keyField)
-		return err == nil && (summary.HasRows || !order.NeedsRows)
-	case index == nil || index.KeyField != keyField:
+		return err == nil && (summary.HasRows || !order.NeedsRows) && hasStatedRows(summary.RowCount)
+	case index == nil || index.KeyField != keyField || chunk.Format == format.Zip || !hasStatedRows(index.RowCount):
 		return false
 	case index.RowCount == 0:
 		return !order.NeedsRows

@@ -706,6 +706,7 @@ type TableDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in CheckSchemaRequest.
 	Columns map[string]string `protobuf:"bytes,1,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// This and json_row_counts are ignored if the chunk has tables.
 	// The rows of each NAME.parquet, and the bytes of each NAME.jsonl. A Parquet chunk has an empty NAME.
 	TableSizes map[string]int64 `protobuf:"bytes,2,rep,name=table_sizes,json=tableSizes,proto3" json:"table_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The rows of each NAME.jsonl. A JSON Lines chunk has an empty NAME.

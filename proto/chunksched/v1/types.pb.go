@@ -1080,7 +1080,8 @@ type ChunkPart struct {
 	// Set if the object is cut between keys.
 	Keys *KeyRange `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
 	// Optional, for all parts or none: the state of the object's SHA-256 after this part, in hexadecimal. That is
-	// its eight words in big-endian order, and the bytes of its unfinished block. Without it, the leader reads the object.
+	// its eight words in big-endian order, and the bytes of its unfinished block. The last part has the finished
+	// hash instead. Without it, the leader reads the object.
 	Sha256State string `protobuf:"bytes,5,opt,name=sha256_state,json=sha256State,proto3" json:"sha256_state,omitempty"`
 	// With sha256_state and ChunkSpec.tables: the JSON Lines in this part, in the order of their offsets.
 	RowSpans      []*RowSpan `protobuf:"bytes,6,rep,name=row_spans,json=rowSpans,proto3" json:"row_spans,omitempty"`
