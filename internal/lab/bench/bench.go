@@ -38,6 +38,8 @@ type Options struct {
 	SharesMachine bool
 	// BreaksDown fills Result.Breakdown.
 	BreaksDown bool
+	// ScheduleStart, if not nil, is called once the initial chunks are loaded. It returns the start of the measured period, which the warmup precedes.
+	ScheduleStart func(chunkCount int) (time.Time, error)
 	// External selects a running cluster instead of local processes.
 	External *External
 }
@@ -87,6 +89,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 	result := &Result{Report: addVerdict(r.recorder.Finish(time.Since(started), finishedAt), verdict), Verdict: verdict}
 	if options.BreaksDown {
 		result.Breakdown = r.tracer.Load().Finish(r.changes)
+		result.Breakdown.MeasuredFrom = r.measuredFrom.Seconds()
 	}
 	if r.interceptor != nil {
 		result.ForgedAnswers, result.ForgedFrames = r.interceptor.GetForgedCounts(), r.interceptor.GetForgedFrameCounts()

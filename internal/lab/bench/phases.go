@@ -23,6 +23,8 @@ const (
 	// catchUpTimeout bounds the last calls to the schedulers, which a scenario may leave down.
 	catchUpTimeout = 10 * time.Second
 	pollInterval   = 20 * time.Millisecond
+	// maxInitialChanges is about the most changes of an initial load, because each snapshot visits all pending ones.
+	maxInitialChanges = 1000
 	// statusLineCount is the number of status lines in the measured period.
 	statusLineCount = 5
 )
@@ -62,15 +64,22 @@ func (r *run) execute() (finishedAt time.Duration, err error) {
 		return 0, err
 	}
 
+	r.measuredFrom = r.log.GetElapsed() + s.Warmup
+	if r.options.ScheduleStart != nil {
+		scheduled, err := r.options.ScheduleStart(r.catalog.CountChunks())
+		if err != nil {
+			return 0, err
+		}
+		r.measuredFrom = r.log.ConvertTime(scheduled)
+	}
 	r.printProgress("sending %g queries/s and verifying every answer: %s of warmup, %s measured, %s to settle", s.Queries.Rate, s.Warmup, s.Duration, s.Settle)
 	queries.Go(func() { r.generator.Run(r.ctx, stopLoad) })
-	start := r.log.GetElapsed() + s.Warmup
 	workload, fleetEvents := r.listWorkloadSteps()
 	// Faults have a goroutine of their own, because some of them take time to inject.
 	r.spawn(func(ctx context.Context) error {
-		return r.runSteps(ctx, start, r.deployment.listFaultSteps(fleetEvents))
+		return r.runSteps(ctx, r.deployment.listFaultSteps(fleetEvents))
 	})
-	if err := r.runSteps(r.ctx, start, workload); err != nil {
+	if err := r.runSteps(r.ctx, workload); err != nil {
 		return 0, err
 	}
 	finishedAt = r.log.GetElapsed()
@@ -148,11 +157,11 @@ func (r *run) printStatus() {
 	r.printProgress("%d queries so far; %d changes served by the gateways, %d pending; snapshot %d", r.queryCount.Load(), finished, pending, r.observer.GetNumber())
 }
 
-// runSteps applies each step at its time from start.
-func (r *run) runSteps(ctx context.Context, start time.Duration, steps []step) error {
+// runSteps applies each step at its time.
+func (r *run) runSteps(ctx context.Context, steps []step) error {
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	for _, step := range steps {
-		if !ctxtime.Sleep(ctx, start+step.at-r.log.GetElapsed()) {
+		if !ctxtime.Sleep(ctx, r.measuredFrom+step.at-r.log.GetElapsed()) {
 			return ctx.Err()
 		}
 		if err := step.apply(ctx); err != nil {
@@ -162,12 +171,12 @@ func (r *run) runSteps(ctx context.Context, start time.Duration, steps []step) e
 	return nil
 }
 
-// listInitialChanges returns one change for each chunk of a new catalog.
+// listInitialChanges returns the changes that load a new catalog.
 func listInitialChanges(s *scenario.Scenario, catalog *scenario.Catalog) (changes []*scenario.Change) {
 	for index, dataset := range s.Datasets {
-		for _, chunk := range catalog.ListChunks(index) {
-			key := fmt.Sprintf("initial-%d-%d", s.Seed, chunk.Object)
-			changes = append(changes, &scenario.Change{IdempotencyKey: key, Dataset: dataset.Name, Add: []scenario.Chunk{chunk}})
+		for batch := range slices.Chunk(catalog.ListChunks(index), max(1, catalog.CountChunks()/maxInitialChanges)) {
+			key := fmt.Sprintf("initial-%d-%d", s.Seed, batch[0].Object)
+			changes = append(changes, &scenario.Change{IdempotencyKey: key, Dataset: dataset.Name, Add: batch})
 		}
 	}
 	return changes
@@ -183,9 +192,13 @@ func (r *run) loadInitialChunks() error {
 	changes := listInitialChanges(r.scenario, r.catalog)
 	var totalSize, maxSize int64
 	for _, change := range changes {
-		totalSize, maxSize = totalSize+change.Add[0].Size, max(maxSize, change.Add[0].Size)
+		var size int64
+		for _, chunk := range change.Add {
+			size += chunk.Size
+		}
+		totalSize, maxSize = totalSize+size, max(maxSize, size)
 	}
-	r.printProgress("loading %d generated chunks, %s", len(changes), units.FormatSize(totalSize))
+	r.printProgress("loading %d generated chunks, %s", r.catalog.CountChunks(), units.FormatSize(totalSize))
 	if err := r.publish(changes, false); err != nil {
 		return err
 	}
@@ -195,7 +208,7 @@ func (r *run) loadInitialChunks() error {
 		previous := remaining
 		hasProgressed := waitUntil(r.ctx, timeout, func() bool { remaining, _ = r.changes.Count(); return remaining < previous })
 		if !hasProgressed {
-			return cmp.Or(r.ctx.Err(), fmt.Errorf("the initial load made no progress for %s with %d chunks left: %s", timeout, remaining, r.explainStall()))
+			return cmp.Or(r.ctx.Err(), fmt.Errorf("the initial load made no progress for %s with %d changes left: %s", timeout, remaining, r.explainStall()))
 		}
 	}
 	return r.publisher.FinishInitialLoad(r.ctx)

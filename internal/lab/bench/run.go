@@ -93,6 +93,7 @@ type run struct {
 	publisher *publisher.Publisher
 	generator *load.Generator
 
+	measuredFrom time.Duration
 	// tracer is nil during the warmup, and without Options.BreaksDown.
 	tracer        atomic.Pointer[measure.Tracer]
 	queryCount    atomic.Int64

@@ -15,9 +15,9 @@ import (
 
 var externalEffects = []string{checker.EffectDown, checker.EffectDegraded, checker.EffectForgery, checker.EffectDiskLoss, checker.EffectClockStep}
 
-// externalFault is one line of a faults file. Times are Unix seconds on the
+// ExternalFault is one line of a faults file. Times are Unix seconds on the
 // benchmark's machine. To is zero for a fault that does not end.
-type externalFault struct {
+type ExternalFault struct {
 	Node   string  `json:"node"`
 	Effect string  `json:"effect"`
 	From   float64 `json:"from"`
@@ -50,7 +50,7 @@ func RecordExternalFaults(path string, log *eventlog.Log) error {
 	return nil
 }
 
-func decodeExternalFault(line []byte) (fault externalFault, err error) {
+func decodeExternalFault(line []byte) (fault ExternalFault, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	err = decoder.Decode(&fault)

@@ -72,7 +72,7 @@ type Generator struct {
 
 // NewGenerator returns a generator with the scenario's initial rate.
 func NewGenerator(config Config) (*Generator, error) {
-	config.MaxConnections = cmp.Or(config.MaxConnections, LocalMaxConnections)
+	config.MaxConnections = min(cmp.Or(config.MaxConnections, LocalMaxConnections), 1+maxTotalConnections/max(1, len(config.Gateways)))
 	generator := &Generator{config: config}
 	for _, gateway := range config.Gateways {
 		client, err := newGatewayClient(&generator.config, gateway)

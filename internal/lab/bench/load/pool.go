@@ -14,6 +14,8 @@ const (
 	// RemoteMaxConnections lets queries reach a gateway that is holding others through
 	// an outage, and is below the share of its default limit that one address may use.
 	RemoteMaxConnections = 3000
+	// maxTotalConnections is for all gateways together, and stays below a usual limit of 20,000 open files.
+	maxTotalConnections = 15_000
 )
 
 // senderPool runs the queries of one gateway. While every connection is busy,

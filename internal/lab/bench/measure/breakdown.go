@@ -15,10 +15,12 @@ const breakdownVersion = 1
 // Breakdown splits the figures of the measured period by kind of change, by site and
 // by step. Durations are in seconds.
 type Breakdown struct {
-	Version int                     `json:"chunksched_breakdown"`
-	Kinds   map[string]*KindFigures `json:"kinds"`
-	Sites   map[string]*SiteFigures `json:"sites"`
-	Changes []*ChangeTrace          `json:"changes"`
+	Version int `json:"chunksched_breakdown"`
+	// MeasuredFrom is the start of the measured period, on the clock of the history.
+	MeasuredFrom float64                 `json:"measured_from"`
+	Kinds        map[string]*KindFigures `json:"kinds"`
+	Sites        map[string]*SiteFigures `json:"sites"`
+	Changes      []*ChangeTrace          `json:"changes"`
 }
 
 // KindFigures has the times until the gateways serve changes of one kind: edit,
@@ -44,7 +46,8 @@ type SiteFigures struct {
 
 // ChangeTrace has the steps of one change. Each counts from its submission.
 type ChangeTrace struct {
-	Kind string `json:"kind"`
+	Kind    string `json:"kind"`
+	Dataset string `json:"dataset"`
 	// Submitted is on the clock of the history.
 	Submitted float64 `json:"submitted"`
 	// CommandStarted is negative for a change of `chunk put`.
@@ -58,6 +61,8 @@ type ChangeTrace struct {
 	Replicas []string `json:"replicas"`
 	// ServedBySite is the time of each site's last gateway.
 	ServedBySite map[string]float64 `json:"served_by_site"`
+	// ServedTimes has the time of each gateway, in ascending order.
+	ServedTimes []float64 `json:"served_times"`
 	// Served is zero for an unfinished change.
 	Served float64 `json:"served"`
 }
@@ -74,7 +79,7 @@ type DownloadTrace struct {
 }
 
 func newChangeTrace(change *scenario.Change) *ChangeTrace {
-	trace := &ChangeTrace{Kind: string(change.Action), ServedBySite: map[string]float64{}}
+	trace := &ChangeTrace{Kind: string(change.Action), Dataset: change.Dataset, ServedBySite: map[string]float64{}}
 	if change.IsEdit() {
 		trace.Kind = "edit"
 	} else if change.Action == scenario.CorrectChunks {

@@ -175,6 +175,7 @@ func (c *Changes) traceGateways(progress *changeProgress, now time.Duration) {
 	for index, gateway := range c.gateways {
 		if !progress.isServed[index] && gateway.snapshot >= progress.snapshot {
 			progress.isServed[index], progress.trace.ServedBySite[gateway.site] = true, progress.trace.getAge(now)
+			progress.trace.ServedTimes = append(progress.trace.ServedTimes, progress.trace.getAge(now))
 		}
 	}
 }
@@ -186,7 +187,7 @@ func (c *Changes) advanceEnds(gateway *gatewayProgress) {
 				break
 			}
 			gateway.appendCounts[dataset]++
-			gateway.ends[dataset].Store(next.Add[0].End)
+			gateway.ends[dataset].Store(next.Add[len(next.Add)-1].End)
 		}
 	}
 }
