@@ -10,6 +10,8 @@ func newLeaderCommand() *cobra.Command {
 	return newParentCommand("leader", "Move the leadership of the schedulers", bindClientCommand(&cobra.Command{
 		Use:     "transfer [NAME]",
 		Short:   "Hand leadership to the named scheduler, or to the most up-to-date follower",
+		Long: `Hand leadership to the named scheduler, or to the most up-to-date follower. It stays there until
+the next election. Otherwise it moves by itself to the scheduler on which changes are fastest.`,
 		Example: "  chunksched leader transfer scheduler-2",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(call invocation) error {

@@ -70,7 +70,7 @@ func TestEveryMethodChecksRole(t *testing.T) {
 	allowedMethods := map[pki.Role][]protoreflect.Name{
 		pki.RoleWorker:    {"StreamWorker", "GetChunkSources", "FindVersions"},
 		pki.RoleGateway:   {"StreamGateway"},
-		pki.RoleScheduler: {"ForwardReports", "ProbeOrigin", "HashObject", "CountRows", "HashRange", "InspectWorker", "CommitCommand"},
+		pki.RoleScheduler: {"ForwardReports", "AnnounceStoredSequence", "ProbeOrigin", "HashObject", "CountRows", "HashRange", "InspectWorker", "CommitCommand"},
 		pki.RoleOrigin:    {},
 		pki.RolePublisher: {
 			"ListDatasets", "CreateUpload", "ConfirmUpload", "CompleteUpload", "SubmitChange", "SubmitChanges",

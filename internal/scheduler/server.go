@@ -50,6 +50,7 @@ type server struct {
 	reports       *reports.Forwarder
 	objects       *objectcheck.Checker
 	workers       *workercheck.Inspector
+	archiver      *archiver.Archiver
 	recovery      *recovery.Manager
 	converter     *conversion.Converter
 	committer     *leadercommit.Committer
@@ -141,8 +142,8 @@ func (s *server) connectParts(archiveLocator *archive.Locator, config Config, pr
 	s.readForwarder = s.nodes.NewReadForwarder(relayNode, workerDialer)
 	gauges.Register(p, s.driver, s.checkReady, s.nodes.CountStreams)
 
-	archiveWriter := archiver.New(p, s.driver, archiver.Config{Locator: archiveLocator, OnConflict: s.recovery.HandleArchiveConflict, OnFailure: s.objects.ObserveOriginFailure})
-	*output = coreOutput{s.driver, s.nodes, s.reports, s.objects, s.workers, archiveWriter}
+	s.archiver = archiver.New(p, s.driver, archiver.Config{Locator: archiveLocator, OnConflict: s.recovery.HandleArchiveConflict, OnFailure: s.objects.ObserveOriginFailure})
+	*output = coreOutput{s.driver, s.nodes, s.reports, s.objects, s.workers, s.archiver}
 }
 
 func (s *server) openConsensus(config Config, listenAddress string) error {
@@ -171,6 +172,7 @@ func (s *server) openConsensus(config Config, listenAddress string) error {
 		GetDiskEvidence:   s.recovery.GetDiskEvidence,
 		OnDiskEvidence:    s.recovery.ObserveDiskEvidence,
 		FoundedHistoryID:  config.foundedHistoryID,
+		ProbeStore:        s.archiver.ProbeStore,
 		ProbeProposer:     func() { s.driver.RunEvent(func(driver.View) {}) },
 		HeartbeatInterval: s.process.GetSettings().HeartbeatInterval,
 		Logger:            s.process.Logger,

@@ -24,6 +24,7 @@ func (p *schedulerProcess) WriteArchive(request *schedulercore.ArchiveRequest) {
 	for _, record := range request.Records {
 		sendTime = max(sendTime, p.uplink.reserveMessage(record, 1, s.now))
 	}
+	storedAfter := delay/2 + sendTime
 	delay += sendTime
 	var result schedulercore.ArchiveResult
 	switch {
@@ -36,12 +37,30 @@ func (p *schedulerProcess) WriteArchive(request *schedulercore.ArchiveRequest) {
 		s.log.storeRecords(p.state, request.Records)
 		if request.URL == "" {
 			result.AdoptedURL, result.AdoptedSequence = archiveURL, request.GetLastSequence()
+		} else if len(request.Records) > 0 {
+			p.runAfter(storedAfter, func() { p.scheduler.ObserveStoredSegment(request.GetLastSequence(), p.readClock()) })
 		}
 	}
 	p.runAfter(delay, func() {
 		p.scheduler.FinishArchiveRequest(request, result, p.readClock())
 		p.answerArchivedCalls()
 	})
+}
+
+func (p *schedulerProcess) SendStoredSequence(stored *pb.StoredSequence) {
+	log := p.s.log
+	for _, host := range log.hosts {
+		peer := host.process
+		if peer == nil || peer == p || log.isPartitioned(p.host) || log.isPartitioned(host) || p.s.areSitesPartitioned(p.site, host.site) {
+			continue
+		}
+		if log.shared != nil {
+			// Such a follower delays its messages instead.
+			peer.runAfter(0, func() { peer.scheduler.ReceiveStoredSequence(stored, peer.readClock()) })
+		} else {
+			peer.runAfter(p.s.getLatency(p.site, host.site), func() { peer.scheduler.ReceiveStoredSequence(stored, peer.readClock()) })
+		}
+	}
 }
 
 // archiveWaiter is an API call whose answer depends on the records up to sequence.

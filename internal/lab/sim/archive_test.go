@@ -10,13 +10,13 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 )
 
-func TestArchiveAddsTwoWritesToABurstOfCorrections(t *testing.T) {
+func TestArchiveAddsAWriteAndAPutToABurstOfCorrections(t *testing.T) {
 	spec := buildScenario(t, "correct_chunks, count: 4")
 	spec.Corrections.Rate, spec.ArchiveWriteTime, spec.Settings.HeartbeatInterval = 0, 0, time.Second
 	undelayed := runScenario(t, spec, Options{Scale: ScaleLarge})
 	spec.ArchiveWriteTime = 200 * time.Millisecond
 	addedSeconds := runScenario(t, spec, Options{Scale: ScaleLarge}).BurstSeconds.Max - undelayed.BurstSeconds.Max
-	assert.InDelta(t, 0.4, addedSeconds, 0.02)
+	assert.InDelta(t, 0.3, addedSeconds, 0.02)
 }
 
 func TestArchiveOutageDelaysPublicationsAndNoRepair(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
+	"github.com/fathom-archive/chunksched/internal/scheduler/leaderpath"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 )
@@ -30,6 +31,7 @@ type schedulerHost struct {
 	isDiskEmpty bool
 	// isDiskReplaced means that the next process has no proof that its disk has lost nothing.
 	isDiskReplaced bool
+	successors     leaderpath.Selector
 }
 
 // getElectionTimeout is half a heartbeat interval, which is about the failover
@@ -115,9 +117,12 @@ func (l *replicatedLog) updateMembership() {
 
 func (l *replicatedLog) electLeader() {
 	l.isElecting = false
-	voters := l.listVoters()
-	if !hasQuorum(voters) {
+	voters, successor := l.listVoters(), l.successor
+	if l.successor = nil; !hasQuorum(voters) {
 		return
+	}
+	if slices.Contains(voters, successor) {
+		voters = []*schedulerHost{successor}
 	}
 	leader := voters[l.s.random.IntN(len(voters))].process
 	leader.stepDown()
@@ -136,6 +141,7 @@ func (l *replicatedLog) electLeader() {
 	leader.term = l.term
 	leader.scheduler.BecomeLeader(l.term, leader.readClock())
 	leader.armTimer()
+	l.reviewLeaderPath(leader, l.term)
 }
 
 func (l *replicatedLog) getLeaderIndex() int {

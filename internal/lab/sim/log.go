@@ -57,6 +57,8 @@ type replicatedLog struct {
 	// quorumSince is when a majority last became able to vote, or never.
 	quorumSince time.Duration
 	isElecting  bool
+	// successor is the target of a running transfer, or nil.
+	successor *schedulerHost
 
 	// archived is the catalog in the archive, and nextRecovery precedes the next term.
 	archived     *catalog.Catalog
@@ -82,7 +84,7 @@ func (l *replicatedLog) propose(proposer *schedulerProcess, entry *logEntry) {
 	}
 	entry.term, l.uncommitted = l.term, append(l.uncommitted, entry)
 	sentAt := l.s.now + l.leader.uplink.reserveMessage(entry.command, scenario.SchedulerCount-1, l.s.now)
-	l.lastCommitAt = max(l.lastCommitAt, sentAt+l.getQuorumRoundTrip()+l.s.drawJitter()+fsyncTime+l.s.drawJitter())
+	l.lastCommitAt = max(l.lastCommitAt, sentAt+l.getQuorumRoundTrip(l.leader.host)+l.s.drawJitter()+fsyncTime+l.s.drawJitter())
 	l.s.schedule(l.lastCommitAt, nil, l, entry)
 }
 
@@ -96,11 +98,11 @@ func (l *replicatedLog) receive(message any) {
 
 // getQuorumRoundTrip returns the round trip from the leader to the nearest follower
 // that can store an entry.
-func (l *replicatedLog) getQuorumRoundTrip() time.Duration {
+func (l *replicatedLog) getQuorumRoundTrip(leader *schedulerHost) time.Duration {
 	roundTrip := l.s.getMaxRoundTrip()
 	for _, host := range l.hosts {
-		if host != l.leader.host && l.canStore(host) {
-			roundTrip = min(roundTrip, l.s.getRoundTrip(l.leader.site, host.site))
+		if host != leader && l.canStore(host) {
+			roundTrip = min(roundTrip, l.s.getRoundTrip(leader.site, host.site))
 		}
 	}
 	return roundTrip

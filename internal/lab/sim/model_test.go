@@ -69,9 +69,9 @@ func TestCommitTakesTheRoundTripToTheNearestVoter(t *testing.T) {
 	c := newTestCluster(parseThreeSites(t, ""), Options{Scale: ScaleSmall})
 	require.NoError(t, c.start())
 	c.log.leader = c.log.hosts[0].process
-	assert.Equal(t, 100*time.Millisecond, c.log.getQuorumRoundTrip())
+	assert.Equal(t, 100*time.Millisecond, c.log.getQuorumRoundTrip(c.log.leader.host))
 	c.isolateSite(1, c.now+time.Minute)
-	assert.Equal(t, 200*time.Millisecond, c.log.getQuorumRoundTrip())
+	assert.Equal(t, 200*time.Millisecond, c.log.getQuorumRoundTrip(c.log.leader.host))
 }
 
 func TestIsolatedSiteServesItsOwnReads(t *testing.T) {

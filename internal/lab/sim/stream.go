@@ -41,6 +41,8 @@ type streamClient struct {
 	stream         *stream
 	schedulerIndex int
 	failureCount   int
+	// searchCount is the number of searches for a nearer scheduler since the stream last stayed at a near one.
+	searchCount int
 }
 
 // stream is an ordered, reliable connection. A partition delays its messages
@@ -131,6 +133,7 @@ func (c *streamClient) connect() {
 		}
 		target.streams = append(target.streams, c.stream)
 		c.node.handleStreamOpened()
+		c.scheduleNearestSearch()
 	})
 }
 

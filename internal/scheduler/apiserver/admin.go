@@ -94,7 +94,7 @@ func (s *apiService) TransferLeader(ctx context.Context, request *pb.TransferLea
 	if isDone, err := s.claimTransfer(ctx, request); isDone || err != nil {
 		return &pb.TransferLeaderResponse{Leader: s.process.Name}, err
 	}
-	err := s.process.Node.TransferLeadership(ctx, request.GetName())
+	err := s.process.Node.PinLeadership(ctx, request.GetName())
 	if errors.Is(err, consensus.ErrNotLeader) || errors.Is(err, consensus.ErrLeadershipLost) || errors.Is(err, consensus.ErrTransferTimeout) {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
@@ -66,6 +67,19 @@ func (l *Locator) OpenURL(archiveURL string) (*Archive, error) {
 		return nil, err
 	}
 	return l.newArchive(store), nil
+}
+
+// PingStore makes one small read of the archive of archiveURL. It fails unless the configuration covers that archive.
+func (l *Locator) PingStore(ctx context.Context, archiveURL string) error {
+	candidate := l.findCandidate(archiveURL)
+	if candidate == nil {
+		return ErrNotFound
+	}
+	// No floor has the index 0.
+	if _, err := candidate.readSmallObject(ctx, floorDirectory, 0); !errors.Is(err, fs.ErrNotExist) {
+		return candidate.addURL(err)
+	}
+	return nil
 }
 
 // openOtherEnd is OpenURL for the other end of a move from or to current. After the move of an

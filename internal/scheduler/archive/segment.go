@@ -60,15 +60,18 @@ func (a *Archive) appendSegment(ctx context.Context, previous *Head, segment *pb
 	if err != nil {
 		return nil, err
 	}
-	return a.appendEncodedSegment(ctx, previous, encoded)
+	return a.appendEncodedSegment(ctx, previous, encoded, nil)
 }
 
-func (a *Archive) appendEncodedSegment(ctx context.Context, previous *Head, segment *encodedSegment) (*Head, error) {
+func (a *Archive) appendEncodedSegment(ctx context.Context, previous *Head, segment *encodedSegment, onStored func(sequence uint64)) (*Head, error) {
 	number := segment.head.Number
 	if err := a.createObject(ctx, logDirectory, formatNumber(number), segment.content); errors.Is(err, fs.ErrExist) {
 		return nil, ErrConflict
 	} else if err != nil {
 		return nil, fmt.Errorf("write segment %d: %w", number, err)
+	}
+	if onStored != nil {
+		onStored(segment.head.LastSequence)
 	}
 	newest, err := a.checkLogEnd(ctx, previous, number)
 	if err != nil {

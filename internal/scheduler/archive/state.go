@@ -25,6 +25,8 @@ type State struct {
 	// ArchivedSequence is the sequence up to which a writer has confirmed the archive.
 	ArchivedSequence uint64
 	Records          Records
+	// OnStored, if not nil, is called by Append with the last sequence of each segment that it has written and has yet to confirm.
+	OnStored func(sequence uint64)
 }
 
 func (s State) getLastSequence() uint64 { return s.ArchivedSequence + uint64(s.Records.Len()) }

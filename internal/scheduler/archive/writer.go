@@ -141,7 +141,7 @@ func (w *Writer) appendRecords(ctx context.Context, state State) error {
 		case segment == nil:
 			return w.checkIsHead(ctx, head)
 		}
-		if head, err = w.appendEncodedSegment(ctx, head, segment); err != nil {
+		if head, err = w.appendEncodedSegment(ctx, head, segment, state.OnStored); err != nil {
 			w.unfinished = segment
 			return err
 		}

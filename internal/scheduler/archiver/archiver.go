@@ -47,6 +47,14 @@ func New(process *process.Process, driver *driver.Driver, config Config) *Archiv
 	return &Archiver{process: process, driver: driver, config: config}
 }
 
+// ProbeStore implements consensus.Config.ProbeStore, on any scheduler.
+func (a *Archiver) ProbeStore(ctx context.Context) error {
+	view := a.driver.Lock()
+	archiveURL := view.Catalog().ArchiveURL()
+	view.Unlock()
+	return a.config.Locator.PingStore(ctx, archiveURL)
+}
+
 // archiveSession executes the archive requests of one term. Only a poll overlaps another request.
 type archiveSession struct {
 	*Archiver
@@ -107,6 +115,12 @@ func (s *archiveSession) executeRequest(ctx context.Context, request *schedulerc
 		ArchivedSequence: request.ArchivedSequence, Records: Records(request.Records),
 	}
 	if s.writer.URL() == request.URL {
+		state.OnStored = func(sequence uint64) {
+			s.driver.RunEvent(func(view driver.View) {
+				view.Core.ObserveStoredSegment(sequence, view.Now)
+				view.NotifyProgress()
+			})
+		}
 		err := s.writer.Append(ctx, state)
 		if errors.Is(err, archive.ErrRecordTooLarge) {
 			checkpoint := s.driver.BeginCheckpoint()

@@ -58,6 +58,7 @@ func (a *applier) Apply(entry *raft.Log) any {
 			node.fail(fmt.Errorf("load the backup that log entry %d restores: %w; if a newer release wrote it, upgrade this scheduler", entry.Index, err))
 			return nil
 		}
+		node.path.observeEntry(header.kind, entry)
 		node.recordOwnDigest(entry.Index)
 		node.recordApplied(getPosition(entry))
 		node.proposals.resolve(header, result, err)

@@ -104,10 +104,10 @@ type peerConnection struct {
 	openedAt        time.Time
 	// lastActivity is a duration since openedAt.
 	lastActivity atomic.Int64
-	// unansweredBytes counts what was written since the last read, from writeStartedAt on.
-	unansweredBytes atomic.Int64
-	// Only the goroutine of the current RPC uses these.
-	writeStartedAt, deadline time.Time
+	// unansweredBytes counts what was written since the last read, from writeStartedAt on, which is like lastActivity.
+	unansweredBytes, writeStartedAt atomic.Int64
+	// Only the goroutine that sends the current request uses deadline.
+	deadline time.Time
 }
 
 func (c *peerConnection) isOutbound() bool { return c.remoteProcessID != "" }
@@ -116,7 +116,7 @@ func (c *peerConnection) Read(buffer []byte) (int, error) {
 	defer c.recordActivity()
 	count, err := c.Conn.Read(buffer)
 	if count > 0 && c.unansweredBytes.Swap(0) >= largeRequestBytes {
-		c.set.isLinkSlow.Store(time.Since(c.writeStartedAt) >= c.set.maxIdleTime)
+		c.set.isLinkSlow.Store(time.Since(c.openedAt)-time.Duration(c.writeStartedAt.Load()) >= c.set.maxIdleTime)
 	}
 	return count, err
 }
@@ -126,12 +126,23 @@ func (c *peerConnection) SetDeadline(deadline time.Time) error {
 	return c.Conn.SetDeadline(deadline)
 }
 
+// SetWriteDeadline is what a pipeline calls in place of SetDeadline.
+func (c *peerConnection) SetWriteDeadline(deadline time.Time) error {
+	c.deadline = deadline
+	return c.Conn.SetWriteDeadline(deadline)
+}
+
 // Write extends the deadline, which Raft sets without regard to the size of the entries.
 func (c *peerConnection) Write(data []byte) (int, error) {
-	c.recordActivity()
-	defer c.recordActivity()
-	if c.unansweredBytes.Add(int64(len(data))) == int64(len(data)) {
-		c.writeStartedAt = time.Now()
+	unansweredBytes := c.unansweredBytes.Add(int64(len(data)))
+	isFirst := unansweredBytes == int64(len(data))
+	if isFirst {
+		c.writeStartedAt.Store(int64(time.Since(c.openedAt)))
+	}
+	// The further small requests of a pipeline fit in the socket's buffer, so they show no progress.
+	if isFirst || unansweredBytes >= largeRequestBytes {
+		c.recordActivity()
+		defer c.recordActivity()
 	}
 	if !c.deadline.IsZero() {
 		if err := c.SetDeadline(c.deadline.Add(time.Duration(len(data)) * time.Second / minBytesPerSecond)); err != nil {

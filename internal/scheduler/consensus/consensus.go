@@ -166,6 +166,8 @@ type Config struct {
 	// the same term is reported again. The function may call Propose, but must
 	// not wait for the result.
 	OnLeadership func(Leadership)
+	// ProbeStore is optional, and makes one small request to the object store. Without it, leadership does not move to the shortest path.
+	ProbeStore func(ctx context.Context) error
 	// ProbeProposer is optional. It is called periodically, and blocks for as long as the caller cannot propose.
 	ProbeProposer func()
 	// HeartbeatInterval is the cluster's heartbeat_interval, from which all timeouts derive.

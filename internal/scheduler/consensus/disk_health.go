@@ -99,7 +99,7 @@ func (n *Node) replaceSlowLeader() {
 			continue
 		}
 		n.logger.Warn("the disk is slow; transferring leadership", "target", target.Name, "latency", n.store.disk.getSustainedLatency())
-		if err := n.requestTransfer(n.ctx, target.Name); err != nil {
+		if err := n.requestTransfer(n.ctx, target.Name, false); err != nil {
 			n.logger.Warn("cannot transfer leadership", "error", err)
 			// Each attempt interrupts the proposals.
 			ctxtime.Sleep(n.ctx, n.getTimeouts().minDisk)

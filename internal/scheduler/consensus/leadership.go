@@ -18,7 +18,9 @@ const maxTransferAttempts = 3
 
 type transferRequest struct {
 	target string
-	result chan error
+	// pinsTarget keeps leadership there until the next election.
+	pinsTarget bool
+	result     chan error
 }
 
 // runLeadership turns Raft's state changes into leadership periods, until Close.
@@ -90,6 +92,9 @@ func (n *Node) runPeriod(instance *raft.Raft, term uint64) *transferRequest {
 		case <-n.ctx.Done():
 			return nil
 		case request := <-n.transfers:
+			if request.pinsTarget {
+				n.proposals.enqueue(period, kindBarrier, []byte(pinData))
+			}
 			// The proposals in flight would otherwise end with an unknown outcome.
 			n.proposals.closePeriod()
 			n.waitUntil(n.ctx, func() bool { return !n.proposals.hasPending() || !n.canLead(instance, term) })
@@ -146,8 +151,23 @@ func (n *Node) awaitReplication(ctx context.Context, target *peer) error {
 // target is empty. It returns once this node knows that peer as the leader. If another
 // peer wins the election instead, the error wraps ErrNotLeader: repeat the call there.
 func (n *Node) TransferLeadership(ctx context.Context, target string) error {
-	if err := n.Barrier(ctx); err != nil || target == n.config.Name {
+	return n.transferLeadership(ctx, target, false)
+}
+
+// PinLeadership is TransferLeadership for an administrator: until the next election, a shorter path moves nothing.
+func (n *Node) PinLeadership(ctx context.Context, target string) error {
+	return n.transferLeadership(ctx, target, true)
+}
+
+func (n *Node) transferLeadership(ctx context.Context, target string, pinsTarget bool) error {
+	if err := n.Barrier(ctx); err != nil {
 		return err
+	}
+	if target == n.config.Name {
+		if pinsTarget {
+			n.path.pinnedTerm.Store(n.raft.Load().CurrentTerm())
+		}
+		return nil
 	}
 	peer, err := n.selectTransferTarget(ctx, target)
 	if err != nil {
@@ -157,7 +177,7 @@ func (n *Node) TransferLeadership(ctx context.Context, target string) error {
 		// Waiting first keeps the pause of the proposals short.
 		if err = n.awaitReplication(ctx, peer); err != nil {
 			err = fmt.Errorf("%w: %w", ErrTransferTimeout, err)
-		} else if err = n.requestTransfer(ctx, peer.name); err == nil {
+		} else if err = n.requestTransfer(ctx, peer.name, pinsTarget); err == nil {
 			return nil
 		}
 		var leader string
@@ -177,8 +197,8 @@ func (n *Node) TransferLeadership(ctx context.Context, target string) error {
 }
 
 // requestTransfer ends the leadership period, and waits until target is the leader.
-func (n *Node) requestTransfer(ctx context.Context, target string) error {
-	request := transferRequest{target: target, result: make(chan error, 1)}
+func (n *Node) requestTransfer(ctx context.Context, target string, pinsTarget bool) error {
+	request := transferRequest{target: target, pinsTarget: pinsTarget, result: make(chan error, 1)}
 	select {
 	case n.transfers <- request:
 	case <-ctx.Done():

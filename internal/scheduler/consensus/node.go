@@ -48,6 +48,7 @@ type Node struct {
 	// awaitsComparison is set before recovery.ready is closed; see older_leader.go.
 	awaitsComparison atomic.Bool
 	election         electionState
+	path             pathState
 	calls            callMonitor
 	archive          archiveState
 	// abandonedTerm is the latest term in which this node gave up leadership.
@@ -162,6 +163,8 @@ func (n *Node) run() {
 
 	n.goroutines.Go(n.transport.forwardRequests)
 	n.goroutines.Go(n.replaceSlowLeader)
+	n.goroutines.Go(n.measureStoreLatency)
+	n.goroutines.Go(func() { n.transferToShortestPath(instance) })
 	n.goroutines.Go(func() { n.replaceDivergedLeader(instance) })
 	n.goroutines.Go(func() { n.runLeadership(instance) })
 	n.goroutines.Go(func() { n.runCompaction(instance) })
@@ -190,7 +193,7 @@ func (n *Node) buildRaftConfig() *raft.Config {
 	config.LeaderLeaseTimeout = n.getRaftLease()
 	// Commit notices make followers apply, so this only paces the probing of an idle follower's log.
 	config.CommitTimeout = n.getTimeouts().election
-	config.BatchApplyCh = true
+	config.BatchApplyCh, config.MaxAppendEntries = true, maxRequestEntries
 	config.NoLegacyTelemetry = true
 	// The compactor takes the checkpoints.
 	config.SnapshotInterval = math.MaxInt64 / 4

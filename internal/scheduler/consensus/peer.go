@@ -19,6 +19,10 @@ type peer struct {
 	client      *http.Client
 	progress    *progress
 	connections *connectionSet
+	// roundTrip is that of the status queries.
+	roundTrip latencyWindow
+	// pipeline is nil unless this node leads, and the peer is in step.
+	pipeline atomic.Pointer[appendPipeline]
 	// commandVersion is the one that the peer last announced.
 	commandVersion atomic.Uint32
 	// greeting is the peer's last one, or nil. A peer in another epoch has no status.
@@ -68,6 +72,7 @@ func (n *Node) pollPeer(p *peer) {
 		if n.ctx.Err() != nil {
 			return
 		}
+		p.roundTrip.addSample(time.Since(startedAt), err)
 		wasReachable := p.swapStatus(status, startedAt) != nil
 		if err == nil {
 			if !wasReachable {

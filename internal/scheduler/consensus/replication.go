@@ -13,11 +13,8 @@ import (
 // up to 10 s, for which a returning follower would then wait. Heartbeats have a
 // short backoff of their own.
 func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) (err error) {
-	if t.node.hasDiskFailed.Load() {
-		return errDiskFailed
-	}
-	if request.Term == t.node.abandonedTerm.Load() {
-		return errDeclinesLeadership
+	if err := t.node.checkCanReplicate(request.Term); err != nil {
+		return err
 	}
 	if request.PrevLogEntry == 0 && len(request.Entries) == 0 {
 		*response, err = t.exchangeHeartbeat(id, *request)
@@ -29,6 +26,7 @@ func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, reques
 		err := t.sendAppendRequest(id, request, response)
 		if err == nil {
 			if response.Success {
+				t.node.peers[string(id)].progress.recordRequest(request)
 				t.node.peers[string(id)].progress.recordAcknowledgement(request)
 			}
 			return nil
@@ -39,6 +37,16 @@ func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, reques
 			return err
 		}
 	}
+}
+
+func (n *Node) checkCanReplicate(term uint64) error {
+	switch {
+	case n.hasDiskFailed.Load():
+		return errDiskFailed
+	case term == n.abandonedTerm.Load():
+		return errDeclinesLeadership
+	}
+	return nil
 }
 
 // limitEntries keeps at least one entry. Raft limits only their number, and a failed request is repeated whole.
@@ -66,7 +74,9 @@ func (t *transport) sendCommitNotices(follower *peer) {
 			return
 		case <-follower.progress.changed:
 		}
-		if notice := follower.progress.takeCommitNotice(); notice != nil {
+		if pipeline := follower.pipeline.Load(); pipeline != nil {
+			pipeline.sendCommitNotice()
+		} else if notice := follower.progress.takeCommitNotice(); notice != nil {
 			// CommitTimeout makes up for a lost notice.
 			_ = t.sendAppendRequest(raft.ServerID(follower.name), notice, new(raft.AppendEntriesResponse))
 		}
@@ -78,22 +88,37 @@ type progress struct {
 	changed signal
 
 	mutex sync.Mutex
-	// notice is an empty request after the last acknowledged entry, with the commit index sent so far.
-	notice    raft.AppendEntriesRequest
-	committed position
+	// notice is an empty request after the last entry that is acknowledged or pipelined, with the commit index sent so far.
+	notice                  raft.AppendEntriesRequest
+	acknowledged, committed position
+	// acknowledgedTerm is that of the request, which can exceed that of its entries.
+	acknowledgedTerm uint64
 }
 
-func (p *progress) recordAcknowledgement(request *raft.AppendEntriesRequest) {
-	notice := *request
+func getLastPosition(request *raft.AppendEntriesRequest) position {
 	if count := len(request.Entries); count > 0 {
-		last := request.Entries[count-1]
-		notice.Entries, notice.PrevLogEntry, notice.PrevLogTerm = nil, last.Index, last.Term
+		return getPosition(request.Entries[count-1])
 	}
+	return position{Term: request.PrevLogTerm, Index: request.PrevLogEntry}
+}
+
+// recordRequest takes a request that reaches the follower before any later notice.
+func (p *progress) recordRequest(request *raft.AppendEntriesRequest) {
+	notice, last := *request, getLastPosition(request)
+	notice.Entries, notice.PrevLogEntry, notice.PrevLogTerm = nil, last.Index, last.Term
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if notice.Term >= p.notice.Term {
 		p.notice = notice
 		p.changed.notify()
+	}
+}
+
+func (p *progress) recordAcknowledgement(request *raft.AppendEntriesRequest) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if request.Term >= p.acknowledgedTerm {
+		p.acknowledged, p.acknowledgedTerm = getLastPosition(request), request.Term
 	}
 }
 
@@ -109,11 +134,11 @@ func (p *progress) recordCommit(committed position) {
 func (p *progress) getAcknowledged() position {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return position{Term: p.notice.PrevLogTerm, Index: p.notice.PrevLogEntry}
+	return p.acknowledged
 }
 
 // takeCommitNotice returns nil if the follower has nothing to learn. Only a
-// committed entry of the notice's own term proves that the acknowledged log is the committed one.
+// committed entry of the notice's own term proves that the follower's log is the committed one.
 func (p *progress) takeCommitNotice() *raft.AppendEntriesRequest {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -46,7 +46,7 @@ func TestTransferCompletesTheProposalsInFlight(t *testing.T) {
 		time.Sleep(settleTime)
 		c.network.setRoundTrip(80 * time.Millisecond)
 		future := leader.Propose([]byte("first"))
-		require.NoError(t, leader.requestTransfer(t.Context(), target))
+		require.NoError(t, leader.requestTransfer(t.Context(), target, false))
 		_, err := future.Wait(t.Context())
 		require.NoError(t, err)
 	})

@@ -62,6 +62,7 @@ type nodeStatus struct {
 	PeerIncarnations map[string]string `json:"peer_incarnations"`
 	DiskLatency      time.Duration     `json:"disk_latency"`
 	CallLatency      time.Duration     `json:"call_latency"`
+	PathLatency      time.Duration     `json:"path_latency"`
 	Problem          string            `json:"problem"`
 	Remedy           string            `json:"remedy"`
 	NeedsBothPeers   bool              `json:"needs_both_peers"`
@@ -117,6 +118,7 @@ func (n *Node) buildStatus() *nodeStatus {
 	}
 	status.DiskLatency, _ = n.store.disk.getLatency()
 	_, status.CallLatency = n.calls.getLatencies()
+	status.PathLatency = n.getPathLatency()
 	return status
 }
 

@@ -29,12 +29,11 @@ var _ raft.WithPreVote = (*transport)(nil)
 
 func newTransport(n *Node) *transport {
 	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream:  n.streams,
-		Logger:  n.raftLogger,
-		Timeout: n.getTimeouts().rpc,
-		MaxPool: pooledConnectionCount,
-		// No pipelining: every request passes through AppendEntries.
-		MaxRPCsInFlight:         1,
+		Stream:                  n.streams,
+		Logger:                  n.raftLogger,
+		Timeout:                 n.getTimeouts().rpc,
+		MaxPool:                 pooledConnectionCount,
+		MaxRPCsInFlight:         maxPipelinedRequests,
 		MsgpackUseNewTimeFormat: true,
 	})
 	return &transport{NetworkTransport: network, node: n, requests: make(chan raft.RPC)}

@@ -28,10 +28,13 @@ type Client struct {
 
 	mutex sync.Mutex
 	route *LeaderRoute
+	links map[string]*Link
 }
 
 // NewClient opens no connection.
-func NewClient(process *process.Process) *Client { return &Client{process: process} }
+func NewClient(process *process.Process) *Client {
+	return &Client{process: process, links: map[string]*Link{}}
+}
 
 // NewPeerService returns a client of a scheduler's PeerService, whose connections close when ctx ends.
 func (c *Client) NewPeerService(ctx context.Context, name, address string) api.PeerServiceClient {

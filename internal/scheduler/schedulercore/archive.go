@@ -213,11 +213,7 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 	progress.confirmedAt, progress.isConfirmed, l.fence.isArchivedRosterLost = progress.requestedAt, true, false
 	l.recordProof(progress.requestedAt, now)
 	l.requestPublication(formerSequence, now)
-	if c.releasePublications(progress.sequence, now) {
-		// The followers hold the same publications.
-		l.extraBarrierAt = now
-	}
-	l.recordAwaitedPhases(now)
+	c.ObserveStoredSegment(progress.sequence, now)
 }
 
 // GetArchiveFailure returns the error of a leader's last request to the archive, or nil.

@@ -31,6 +31,8 @@ type Output interface {
 	Propose(command *pb.Command)
 	// Forward passes a batch to the leader's ReceiveBatch. It may be lost.
 	Forward(batch *pb.ReportBatch)
+	// SendStoredSequence calls ReceiveStoredSequence of both other schedulers. It may be lost.
+	SendStoredSequence(stored *pb.StoredSequence)
 	SendToWorker(stream StreamID, update *pb.WorkerUpdate)
 	SendToGateway(stream StreamID, update *pb.GatewayUpdate)
 	// SendSnapshot sends the snapshot's pages from firstPage on, and at least the last, in order with the other updates.
@@ -41,7 +43,7 @@ type Output interface {
 	CloseStream(stream StreamID, reason error)
 	// The driver follows Probe with ProbeFinished, unless StepDown comes first.
 	Probe(probe Probe)
-	// The driver follows WriteArchive with FinishArchiveRequest.
+	// The driver follows WriteArchive with FinishArchiveRequest, and may call ObserveStoredSegment in between.
 	WriteArchive(request *ArchiveRequest)
 	Inspector
 }

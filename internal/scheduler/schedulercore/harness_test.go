@@ -53,6 +53,8 @@ type harness struct {
 	closed         map[schedulercore.StreamID]error
 
 	wallClockOffset time.Duration
+	// storedSequence is the last one that the followers were sent.
+	storedSequence *pb.StoredSequence
 
 	// archiveRequest is in flight. It ends with archiveErr, unless isArchiveStalled.
 	archiveRequest      *schedulercore.ArchiveRequest
@@ -135,6 +137,8 @@ func (h *harness) finishArchiveRequest() {
 }
 
 func (h *harness) Forward(*pb.ReportBatch) {}
+
+func (h *harness) SendStoredSequence(stored *pb.StoredSequence) { h.storedSequence = stored }
 
 func (h *harness) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerUpdate) {
 	worker := h.workers[stream]

@@ -35,6 +35,8 @@ type heldUpdate struct {
 type holdingOutput struct {
 	Output
 	held []heldPublication
+	// storedSequence is the last record that the archive's store is known to have. It can precede that record's commit here.
+	storedSequence uint64
 	// releasedNumber is that of the last heldPublication that has left held.
 	releasedNumber uint64
 	// releaseTimes holds when gateways were sent each number.
@@ -83,7 +85,8 @@ func (c *Core) holdPublications(records []*pb.CatalogRecord, now time.Duration) 
 // releasePublications sends the updates that are stored or overdue, and reports whether it has released a publication.
 func (c *Core) releasePublications(storedSequence uint64, now time.Duration) (hasReleased bool) {
 	o := c.output
-	for len(o.held) > 0 && (o.held[0].sequence <= storedSequence || now >= o.held[0].deadline) {
+	o.storedSequence = max(o.storedSequence, storedSequence)
+	for len(o.held) > 0 && (o.held[0].sequence <= o.storedSequence || now >= o.held[0].deadline) {
 		for _, update := range o.held[0].updates {
 			if c.gateways.byID[update.stream] != nil {
 				update.send()
@@ -96,6 +99,29 @@ func (c *Core) releasePublications(storedSequence uint64, now time.Duration) (ha
 		c.recordRelease(now)
 	}
 	return hasReleased
+}
+
+// ObserveStoredSegment says that the store has acknowledged the records up to sequence. The hold does not
+// wait for the listing that confirms them, which fails only where it would end at its timeout anyway.
+func (c *Core) ObserveStoredSegment(sequence uint64, now time.Duration) {
+	if hasReleased := c.releasePublications(sequence, now); c.leader != nil {
+		if hasReleased {
+			// The followers hold the same publications.
+			c.leader.announceStoredSequence()
+		}
+		c.leader.recordAwaitedPhases(now)
+	}
+}
+
+func (l *leader) announceStoredSequence() {
+	l.core.output.SendStoredSequence(&pb.StoredSequence{Epoch: l.state.Catalog().Epoch(), Sequence: l.core.output.storedSequence})
+}
+
+// ReceiveStoredSequence ignores another epoch, whose sequences can name other records.
+func (c *Core) ReceiveStoredSequence(stored *pb.StoredSequence, now time.Duration) {
+	if stored.GetEpoch() == c.state.Catalog().Epoch() {
+		c.releasePublications(stored.GetSequence(), now)
+	}
 }
 
 func (c *Core) recordRelease(now time.Duration) {

@@ -73,24 +73,70 @@ func TestStalledArchiveHoldsAPublicationForLessThanTwoHeartbeats(t *testing.T) {
 	require.False(t, h.core.IsSnapshotHeld(number))
 }
 
+// restartAsFollower replaces the core by a follower with the same state, and one gateway.
+func (h *harness) restartAsFollower() {
+	h.gatewayUpdates, h.fullSnapshots = nil, nil
+	h.core = schedulercore.New(schedulercore.Config{Session: 2}, h.machine, h, h.now)
+	require.NoError(h.t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
+}
+
 func TestFollowerHoldsAPublicationUntilTheLeaderReportsItStored(t *testing.T) {
+	for name, usesBarrier := range map[string]bool{"announcement": false, "barrier after a lost announcement": true} {
+		t.Run(name, func(t *testing.T) {
+			h := decideCorrection(t)
+			number := h.publishWithoutArchive()
+			h.runStep()
+			sequence := h.archiveRequest.GetLastSequence()
+			require.Less(t, h.storedSequence.GetSequence(), sequence)
+			h.finishArchiveRequest()
+			stored := h.storedSequence
+			require.Equal(t, sequence, stored.GetSequence(), "the followers are not told at once")
+			h.isPartitioned, h.proposals = true, nil
+			h.repeatUntil(3*time.Second, (*harness).runStep, func() bool {
+				return len(h.proposals) > 0 && h.proposals[len(h.proposals)-1].GetBarrier() != nil
+			})
+			barrier := h.proposals[len(h.proposals)-1]
+			barrier.ArchivedSequence = 0
+
+			h.restartAsFollower()
+			h.apply(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{Periodic: true}}})
+			h.core.ReceiveStoredSequence(&pb.StoredSequence{Epoch: stored.GetEpoch(), Sequence: sequence - 1}, h.now)
+			h.core.ReceiveStoredSequence(&pb.StoredSequence{Epoch: stored.GetEpoch() + 1, Sequence: sequence}, h.now)
+			require.Zero(t, h.getSentNumber())
+			if usesBarrier {
+				h.apply(barrier)
+			} else {
+				h.core.ReceiveStoredSequence(stored, h.now)
+			}
+			require.GreaterOrEqual(t, h.getSentNumber(), number)
+		})
+	}
+}
+
+func TestStoredSequenceMayPrecedeTheCommitOnAFollower(t *testing.T) {
 	h := decideCorrection(t)
-	number := h.publishWithoutArchive()
-	h.runStep()
 	h.finishArchiveRequest()
 	h.isPartitioned = true
 	h.runStep()
-	require.NotEmpty(t, h.proposals, "the followers are not told at once")
-	barrier := h.proposals[len(h.proposals)-1]
-	barrier.ArchivedSequence = 0
+	h.restartAsFollower()
+	current := h.machine.State().Catalog()
+	h.core.ReceiveStoredSequence(&pb.StoredSequence{Epoch: current.Epoch(), Sequence: current.Sequence() + 1}, h.now)
+	for _, command := range h.proposals {
+		h.apply(command)
+	}
+	require.Equal(t, catalog.Visible, h.machine.State().Version(2).Phase())
+	require.Equal(t, h.machine.State().Number(), h.getSentNumber())
+}
 
-	// The new core starts from the checkpoint, as a follower.
-	h.gatewayUpdates, h.fullSnapshots = nil, nil
-	h.core = schedulercore.New(schedulercore.Config{Session: 2}, h.machine, h, h.now)
-	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
-	h.apply(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{Periodic: true}}})
-	require.Zero(t, h.getSentNumber())
-	h.apply(barrier)
+func TestUnconfirmedSegmentEndsAHoldButPublishesNoDecision(t *testing.T) {
+	h := decideCorrection(t)
+	h.core.ObserveStoredSegment(h.machine.State().Catalog().Sequence(), h.now)
+	h.runFor(time.Second)
+	require.Equal(t, catalog.Pending, h.machine.State().Version(2).Phase())
+
+	number := h.publishWithoutArchive()
+	require.True(t, h.core.IsSnapshotHeld(number))
+	h.core.ObserveStoredSegment(h.machine.State().Catalog().Sequence(), h.now)
 	require.GreaterOrEqual(t, h.getSentNumber(), number)
 }
 

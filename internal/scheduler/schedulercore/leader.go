@@ -179,6 +179,8 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.recordNodeReport()
 		l.recordIssuedNumbers()
 		l.prepareNextProof(barrier, now)
+		// This keeps the connections open.
+		l.announceStoredSequence()
 	}
 	barrier.Batches = l.listProvenBatches(now)
 	if l.gateways.isChanged {

@@ -25,6 +25,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -43,6 +44,8 @@ type Client struct {
 	transport *http.Transport
 	options   []connecthttp.Option
 	logger    *slog.Logger
+	// measureRoundTrip returns zero if it cannot.
+	measureRoundTrip func(net.Conn) time.Duration
 	// heartbeatInterval is the last one that a scheduler sent, in nanoseconds.
 	heartbeatInterval atomic.Int64
 	// callTimeoutCount is the argument of getTimeout for unary calls.
@@ -66,6 +69,8 @@ func NewClient(credentials *pki.Credentials, logger *slog.Logger, options ...con
 		// Schedulers are trusted, and the list of revoked names has no limit.
 		options: append([]connecthttp.Option{connecthttp.WithReadMaxBytes(0)}, options...),
 		logger:  cmp.Or(logger, slog.Default()),
+
+		measureRoundTrip: socket.MeasureMinRoundTrip,
 	}
 	client.transport.Protocols.SetHTTP2(true)
 	if client.role == pki.RoleWorker {
@@ -117,6 +122,7 @@ func (c *Client) dial(ctx context.Context, address string) (*connection, error) 
 		if socket.Conn, err = new(net.Dialer).DialContext(ctx, network, address); err != nil {
 			return nil, err
 		}
+		socket.roundTrip = c.measureRoundTrip(socket.Conn)
 		socket.Conn = rawio.WrapConn(socket.Conn)
 		return socket, nil
 	}

@@ -139,6 +139,8 @@ type fixture struct {
 	streams           chan *acceptedStream
 	stream            *WorkerStream
 	heartbeatInterval time.Duration
+	// measureRoundTrip, if not nil, replaces the kernel's measurement.
+	measureRoundTrip func(net.Conn) time.Duration
 }
 
 func newFixture(t *testing.T, schedulerCount int) *fixture {
@@ -162,6 +164,9 @@ func (f *fixture) newClient() *Client {
 	client, err := NewClient(credentials, slog.New(slog.DiscardHandler))
 	require.NoError(f.t, err)
 	client.heartbeatInterval.Store(int64(f.heartbeatInterval))
+	if f.measureRoundTrip != nil {
+		client.measureRoundTrip = f.measureRoundTrip
+	}
 	return client
 }
 

@@ -31,6 +31,8 @@ const recheckTimeout = 50 * time.Millisecond
 type monitoredConn struct {
 	net.Conn
 	openedAt time.Time
+	// roundTrip is that of the TCP handshake, or zero.
+	roundTrip time.Duration
 	// lastRead and lastPing are durations since openedAt.
 	lastRead, lastPing atomic.Int64
 }

@@ -47,6 +47,8 @@ type Stream[Message NodeMessage, Update NodeUpdate] struct {
 	open        func(context.Context, chunkschedv1connect.NodeServiceClient) (rpcStream[Message, Update], error)
 	getSettings func(Update) *pb.Settings
 
+	nearest nearestSearch
+
 	// outbox is nil between connections.
 	outbox atomic.Pointer[outbox[Message]]
 	// cancelEstablished is nil until the connection's Welcome.
@@ -92,7 +94,7 @@ func (s *Stream[Message, Update]) Run(ctx context.Context) {
 	retryCount, timeoutCount := 0, 0
 	order, previousAddress := dialOrder{list: s.client.addresses}, ""
 	for {
-		connection, err := s.client.dialAny(ctx, order.getAddresses(previousAddress), s.recordFailure)
+		connection, err := s.client.dialAny(ctx, s.nearest.moveToFront(order.getAddresses(previousAddress)), s.recordFailure)
 		if err != nil {
 			return
 		}
@@ -100,6 +102,9 @@ func (s *Stream[Message, Update]) Run(ctx context.Context) {
 		establishedAt, err := s.runConnection(ctx, connection, s.client.getTimeout(timeoutCount))
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, errNearerScheduler) {
+			continue
 		}
 		if !establishedAt.IsZero() {
 			timeoutCount = 0
@@ -192,6 +197,11 @@ func (s *Stream[Message, Update]) runConnection(ctx context.Context, connection 
 		handshakeTimer.Stop()
 		establishedAt = time.Now()
 		sender.Go(func() { s.client.pingWhenIdle(ctx, connection) })
+		sender.Go(func() {
+			if s.client.waitForNearerScheduler(ctx, connection, &s.nearest) {
+				cancel(errNearerScheduler)
+			}
+		})
 		s.client.established.Store(connection)
 		s.cancelEstablished.Store(&cancel)
 		s.client.logger.Info("connected to a scheduler", "address", connection.address)

@@ -73,3 +73,14 @@ func LimitUnsentBytes(connection net.Conn, size int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size) // It fails only on a closed socket.
 	})
 }
+
+// MeasureMinRoundTrip returns the shortest round trip that the kernel has seen on the connection, or zero.
+func MeasureMinRoundTrip(connection net.Conn) (roundTrip time.Duration) {
+	ControlDescriptor(connection, func(descriptor int) {
+		// Without a sample, all bits are set.
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt != ^uint32(0) {
+			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return roundTrip
+}

@@ -21,3 +21,6 @@ func SetAcknowledgementTimeout(net.Conn, time.Duration) {}
 
 // LimitUnsentBytes has no effect, because only Linux is supported.
 func LimitUnsentBytes(net.Conn, int) {}
+
+// MeasureMinRoundTrip returns zero, because only Linux has TCP_INFO.
+func MeasureMinRoundTrip(net.Conn) time.Duration { return 0 }

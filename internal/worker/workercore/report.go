@@ -11,8 +11,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// reportsPerCycle limits the reports that new differences cause.
-const reportsPerCycle = 10
+// These limit the rate and the burst of the reports that new differences cause. A change needs
+// one of each holder, and then one of each member of the committee.
+const reportsPerCycle, reportBurst = 10, 4
 
 // difference names a list of the report.
 type difference uint8
@@ -135,7 +136,9 @@ func (c *Core) sendReport(now time.Duration) {
 		}
 	}
 	if c.reporter.changed {
-		c.reporter.changed, c.reporter.allowedAt = false, now+c.settings.Cycle/reportsPerCycle
+		interval := c.settings.Cycle / reportsPerCycle
+		c.reporter.changed, c.reporter.allowedAt = false, max(c.reporter.allowedAt, now-(reportBurst-1)*interval)+interval
+		c.reporter.allowedAt = min(c.reporter.allowedAt, now+interval)
 	}
 	c.schedulePeriodicReport(now)
 	c.output.SendReport(report)

@@ -4468,6 +4468,95 @@ func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
+// StoredSequence is the last record of an epoch whose write the archive's store has acknowledged.
+type StoredSequence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredSequence) Reset() {
+	*x = StoredSequence{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredSequence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredSequence) ProtoMessage() {}
+
+func (x *StoredSequence) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredSequence.ProtoReflect.Descriptor instead.
+func (*StoredSequence) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *StoredSequence) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StoredSequence) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type AnnounceStoredSequenceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceStoredSequenceResponse) Reset() {
+	*x = AnnounceStoredSequenceResponse{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceStoredSequenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceStoredSequenceResponse) ProtoMessage() {}
+
+func (x *AnnounceStoredSequenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceStoredSequenceResponse.ProtoReflect.Descriptor instead.
+func (*AnnounceStoredSequenceResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+}
+
 type ProbeOriginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The object to read. Not set selects the destination of uploads.
@@ -4480,7 +4569,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4581,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4594,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -4530,7 +4619,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4631,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4644,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 // The fields are those of the leader's own check.
@@ -4571,7 +4660,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4672,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4685,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -4636,7 +4725,7 @@ type CountRowsRequest struct {
 
 func (x *CountRowsRequest) Reset() {
 	*x = CountRowsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4648,7 +4737,7 @@ func (x *CountRowsRequest) String() string {
 func (*CountRowsRequest) ProtoMessage() {}
 
 func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4661,7 +4750,7 @@ func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsRequest.ProtoReflect.Descriptor instead.
 func (*CountRowsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CountRowsRequest) GetObject() *ChunkSpec {
@@ -4681,7 +4770,7 @@ type CountRowsResponse struct {
 
 func (x *CountRowsResponse) Reset() {
 	*x = CountRowsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +4782,7 @@ func (x *CountRowsResponse) String() string {
 func (*CountRowsResponse) ProtoMessage() {}
 
 func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +4795,7 @@ func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsResponse.ProtoReflect.Descriptor instead.
 func (*CountRowsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CountRowsResponse) GetCounts() map[string]int64 {
@@ -4728,7 +4817,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4740,7 +4829,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4753,7 +4842,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -4787,7 +4876,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +4888,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +4901,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -4838,7 +4927,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4850,7 +4939,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4863,7 +4952,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -4909,7 +4998,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[54]
+	mi := &file_chunksched_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4921,7 +5010,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[54]
+	mi := &file_chunksched_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4934,7 +5023,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{56}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -5332,7 +5421,11 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aBatchID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x18\n" +
-	"\x16ForwardReportsResponse\"}\n" +
+	"\x16ForwardReportsResponse\"B\n" +
+	"\x0eStoredSequence\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\" \n" +
+	"\x1eAnnounceStoredSequenceResponse\"}\n" +
 	"\x12ProbeOriginRequest\x120\n" +
 	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\x12%\n" +
 	"\varchive_url\x18\x8c\x01 \x01(\tH\x00R\n" +
@@ -5380,9 +5473,10 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
 	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12W\n" +
-	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\x81\x04\n" +
+	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xe9\x04\n" +
 	"\vPeerService\x12S\n" +
-	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponse\x12T\n" +
+	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponse\x12f\n" +
+	"\x16AnnounceStoredSequence\x12\x1d.chunksched.v1.StoredSequence\x1a-.chunksched.v1.AnnounceStoredSequenceResponse\x12T\n" +
 	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponse\x12K\n" +
 	"\n" +
 	"HashObject\x12 .chunksched.v1.HashObjectRequest\x1a\x1b.chunksched.v1.ObjectReport\x12N\n" +
@@ -5403,202 +5497,206 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_chunksched_v1_node_proto_goTypes = []any{
-	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
-	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
-	(*Hello)(nil),                   // 2: chunksched.v1.Hello
-	(*ArchiveProof)(nil),            // 3: chunksched.v1.ArchiveProof
-	(*SnapshotOffer)(nil),           // 4: chunksched.v1.SnapshotOffer
-	(*Welcome)(nil),                 // 5: chunksched.v1.Welcome
-	(*NumberRange)(nil),             // 6: chunksched.v1.NumberRange
-	(*SchedulerAddresses)(nil),      // 7: chunksched.v1.SchedulerAddresses
-	(*Heartbeat)(nil),               // 8: chunksched.v1.Heartbeat
-	(*CatalogPosition)(nil),         // 9: chunksched.v1.CatalogPosition
-	(*WitnessReport)(nil),           // 10: chunksched.v1.WitnessReport
-	(*WorkerMessage)(nil),           // 11: chunksched.v1.WorkerMessage
-	(*WorkerUpdate)(nil),            // 12: chunksched.v1.WorkerUpdate
-	(*Unregistered)(nil),            // 13: chunksched.v1.Unregistered
-	(*Assignment)(nil),              // 14: chunksched.v1.Assignment
-	(*AssignmentEntry)(nil),         // 15: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),           // 16: chunksched.v1.DownloadOrder
-	(*JoinedPart)(nil),              // 17: chunksched.v1.JoinedPart
-	(*WorkerReport)(nil),            // 18: chunksched.v1.WorkerReport
-	(*WorkerFault)(nil),             // 19: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),             // 20: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 21: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 22: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 23: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 24: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 25: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 26: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 27: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 28: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 29: chunksched.v1.GatewayUpdate
-	(*RetiredReplicaList)(nil),      // 30: chunksched.v1.RetiredReplicaList
-	(*RetiredReplica)(nil),          // 31: chunksched.v1.RetiredReplica
-	(*JoinList)(nil),                // 32: chunksched.v1.JoinList
-	(*Join)(nil),                    // 33: chunksched.v1.Join
-	(*UpdateFragment)(nil),          // 34: chunksched.v1.UpdateFragment
-	(*GatewayReport)(nil),           // 35: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),            // 36: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 37: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 38: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 39: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 40: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 41: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 42: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 43: chunksched.v1.LeaderTimers
-	(*WorkerPreemption)(nil),        // 44: chunksched.v1.WorkerPreemption
-	(*WorkerPenalty)(nil),           // 45: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                 // 46: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 47: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 48: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 49: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 50: chunksched.v1.HashObjectRequest
-	(*CountRowsRequest)(nil),        // 51: chunksched.v1.CountRowsRequest
-	(*CountRowsResponse)(nil),       // 52: chunksched.v1.CountRowsResponse
-	(*HashRangeRequest)(nil),        // 53: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),       // 54: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),    // 55: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 56: chunksched.v1.InspectWorkerResponse
-	nil,                             // 57: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 58: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	nil,                             // 59: chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	nil,                             // 60: chunksched.v1.CountRowsResponse.CountsEntry
-	(*Settings)(nil),                // 61: chunksched.v1.Settings
-	(*WorkerContact)(nil),           // 62: chunksched.v1.WorkerContact
-	(*RelayList)(nil),               // 63: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),            // 64: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 65: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 66: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 67: chunksched.v1.Reason
-	(*PartClaims)(nil),              // 68: chunksched.v1.PartClaims
-	(*WorkerSpec)(nil),              // 69: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 70: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 71: google.protobuf.Duration
-	(*Dataset)(nil),                 // 72: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 73: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 74: chunksched.v1.Liveness
-	(*Relay)(nil),                   // 75: chunksched.v1.Relay
-	(ObjectState)(0),                // 76: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 77: chunksched.v1.AcceptSchema
+	(WorkerFaultKind)(0),                   // 0: chunksched.v1.WorkerFaultKind
+	(FailureKind)(0),                       // 1: chunksched.v1.FailureKind
+	(*Hello)(nil),                          // 2: chunksched.v1.Hello
+	(*ArchiveProof)(nil),                   // 3: chunksched.v1.ArchiveProof
+	(*SnapshotOffer)(nil),                  // 4: chunksched.v1.SnapshotOffer
+	(*Welcome)(nil),                        // 5: chunksched.v1.Welcome
+	(*NumberRange)(nil),                    // 6: chunksched.v1.NumberRange
+	(*SchedulerAddresses)(nil),             // 7: chunksched.v1.SchedulerAddresses
+	(*Heartbeat)(nil),                      // 8: chunksched.v1.Heartbeat
+	(*CatalogPosition)(nil),                // 9: chunksched.v1.CatalogPosition
+	(*WitnessReport)(nil),                  // 10: chunksched.v1.WitnessReport
+	(*WorkerMessage)(nil),                  // 11: chunksched.v1.WorkerMessage
+	(*WorkerUpdate)(nil),                   // 12: chunksched.v1.WorkerUpdate
+	(*Unregistered)(nil),                   // 13: chunksched.v1.Unregistered
+	(*Assignment)(nil),                     // 14: chunksched.v1.Assignment
+	(*AssignmentEntry)(nil),                // 15: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),                  // 16: chunksched.v1.DownloadOrder
+	(*JoinedPart)(nil),                     // 17: chunksched.v1.JoinedPart
+	(*WorkerReport)(nil),                   // 18: chunksched.v1.WorkerReport
+	(*WorkerFault)(nil),                    // 19: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),                    // 20: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),                // 21: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),               // 22: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),         // 23: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil),        // 24: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),            // 25: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),           // 26: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),                   // 27: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),                 // 28: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),                  // 29: chunksched.v1.GatewayUpdate
+	(*RetiredReplicaList)(nil),             // 30: chunksched.v1.RetiredReplicaList
+	(*RetiredReplica)(nil),                 // 31: chunksched.v1.RetiredReplica
+	(*JoinList)(nil),                       // 32: chunksched.v1.JoinList
+	(*Join)(nil),                           // 33: chunksched.v1.Join
+	(*UpdateFragment)(nil),                 // 34: chunksched.v1.UpdateFragment
+	(*GatewayReport)(nil),                  // 35: chunksched.v1.GatewayReport
+	(*VersionReads)(nil),                   // 36: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),                  // 37: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),                   // 38: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),                  // 39: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),                   // 40: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),                    // 41: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),                   // 42: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),                   // 43: chunksched.v1.LeaderTimers
+	(*WorkerPreemption)(nil),               // 44: chunksched.v1.WorkerPreemption
+	(*WorkerPenalty)(nil),                  // 45: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                        // 46: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),         // 47: chunksched.v1.ForwardReportsResponse
+	(*StoredSequence)(nil),                 // 48: chunksched.v1.StoredSequence
+	(*AnnounceStoredSequenceResponse)(nil), // 49: chunksched.v1.AnnounceStoredSequenceResponse
+	(*ProbeOriginRequest)(nil),             // 50: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),            // 51: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),              // 52: chunksched.v1.HashObjectRequest
+	(*CountRowsRequest)(nil),               // 53: chunksched.v1.CountRowsRequest
+	(*CountRowsResponse)(nil),              // 54: chunksched.v1.CountRowsResponse
+	(*HashRangeRequest)(nil),               // 55: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),              // 56: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),           // 57: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),          // 58: chunksched.v1.InspectWorkerResponse
+	nil,                                    // 59: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                                    // 60: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	nil,                                    // 61: chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	nil,                                    // 62: chunksched.v1.CountRowsResponse.CountsEntry
+	(*Settings)(nil),                       // 63: chunksched.v1.Settings
+	(*WorkerContact)(nil),                  // 64: chunksched.v1.WorkerContact
+	(*RelayList)(nil),                      // 65: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),                   // 66: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),                      // 67: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),                      // 68: chunksched.v1.ChunkSpec
+	(Reason)(0),                            // 69: chunksched.v1.Reason
+	(*PartClaims)(nil),                     // 70: chunksched.v1.PartClaims
+	(*WorkerSpec)(nil),                     // 71: chunksched.v1.WorkerSpec
+	(TransferSource)(0),                    // 72: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),            // 73: google.protobuf.Duration
+	(*Dataset)(nil),                        // 74: chunksched.v1.Dataset
+	(ChunkFormat)(0),                       // 75: chunksched.v1.ChunkFormat
+	(Liveness)(0),                          // 76: chunksched.v1.Liveness
+	(*Relay)(nil),                          // 77: chunksched.v1.Relay
+	(ObjectState)(0),                       // 78: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),                   // 79: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	4,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
-	3,  // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	61, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	62, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
-	6,  // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
-	3,  // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	9,  // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	63, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
-	9,  // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
-	2,  // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	18, // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
-	5,  // 11: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
-	14, // 12: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
-	8,  // 13: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	13, // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
-	7,  // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	15, // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	64, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	61, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	65, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	16, // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	66, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	67, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	39, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	24, // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	17, // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	68, // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
-	39, // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
-	3,  // 28: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	69, // 29: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	20, // 30: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	21, // 31: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	22, // 32: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	19, // 33: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	10, // 34: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
-	0,  // 35: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 36: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	70, // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	39, // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	27, // 39: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	16, // 40: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 41: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	35, // 42: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	5,  // 43: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	37, // 44: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	8,  // 45: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	7,  // 46: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	4,  // 47: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	34, // 48: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	32, // 49: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
-	30, // 50: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
-	31, // 51: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
-	33, // 52: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
-	36, // 53: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	71, // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	19, // 55: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	19, // 56: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	19, // 57: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	19, // 58: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	61, // 59: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	72, // 60: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	39, // 61: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	40, // 62: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	38, // 63: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	73, // 64: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	74, // 65: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	75, // 66: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	73, // 67: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	46, // 68: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	18, // 69: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	35, // 70: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	42, // 71: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	76, // 72: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	73, // 73: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	77, // 74: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	57, // 75: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	58, // 76: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	45, // 77: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	59, // 78: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	44, // 79: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
-	67, // 80: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
-	66, // 81: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	66, // 82: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	66, // 83: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	60, // 84: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	66, // 85: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27, // 86: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	75, // 87: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	75, // 88: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11, // 89: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28, // 90: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23, // 91: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25, // 92: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	41, // 93: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	48, // 94: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	50, // 95: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	51, // 96: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	53, // 97: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	55, // 98: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12, // 99: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29, // 100: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24, // 101: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26, // 102: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	47, // 103: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	49, // 104: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	42, // 105: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	52, // 106: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	54, // 107: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	56, // 108: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	99, // [99:109] is the sub-list for method output_type
-	89, // [89:99] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	4,   // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
+	3,   // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	63,  // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	64,  // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	6,   // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
+	3,   // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	9,   // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
+	65,  // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	9,   // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
+	2,   // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
+	18,  // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	5,   // 11: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
+	14,  // 12: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
+	8,   // 13: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	13,  // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
+	7,   // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	15,  // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	66,  // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	63,  // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	67,  // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	16,  // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	68,  // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	69,  // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	39,  // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	24,  // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	17,  // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
+	70,  // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
+	39,  // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
+	3,   // 28: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	71,  // 29: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	20,  // 30: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	21,  // 31: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	22,  // 32: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	19,  // 33: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	10,  // 34: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	0,   // 35: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,   // 36: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	72,  // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	39,  // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	27,  // 39: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	16,  // 40: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,   // 41: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	35,  // 42: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	5,   // 43: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	37,  // 44: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	8,   // 45: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	7,   // 46: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	4,   // 47: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
+	34,  // 48: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	32,  // 49: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
+	30,  // 50: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
+	31,  // 51: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
+	33,  // 52: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
+	36,  // 53: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	73,  // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	19,  // 55: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	19,  // 56: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	19,  // 57: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	19,  // 58: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	63,  // 59: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	74,  // 60: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	39,  // 61: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	40,  // 62: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	38,  // 63: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	75,  // 64: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	76,  // 65: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	77,  // 66: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	75,  // 67: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	46,  // 68: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	18,  // 69: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	35,  // 70: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	42,  // 71: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	78,  // 72: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	75,  // 73: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	79,  // 74: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	59,  // 75: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	60,  // 76: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	45,  // 77: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	61,  // 78: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	44,  // 79: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
+	69,  // 80: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
+	68,  // 81: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	68,  // 82: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	68,  // 83: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	62,  // 84: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	68,  // 85: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27,  // 86: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	77,  // 87: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	77,  // 88: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11,  // 89: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28,  // 90: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23,  // 91: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25,  // 92: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	41,  // 93: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	48,  // 94: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
+	50,  // 95: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	52,  // 96: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	53,  // 97: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	55,  // 98: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	57,  // 99: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12,  // 100: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29,  // 101: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24,  // 102: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26,  // 103: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	47,  // 104: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	49,  // 105: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
+	51,  // 106: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	42,  // 107: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	54,  // 108: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	56,  // 109: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	58,  // 110: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	100, // [100:111] is the sub-list for method output_type
+	89,  // [89:100] is the sub-list for method input_type
+	89,  // [89:89] is the sub-list for extension type_name
+	89,  // [89:89] is the sub-list for extension extendee
+	0,   // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -5635,14 +5733,14 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_RetiredReplicas)(nil),
 	}
 	file_chunksched_v1_node_proto_msgTypes[35].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[46].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

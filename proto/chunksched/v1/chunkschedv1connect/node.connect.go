@@ -37,6 +37,9 @@ const (
 	NodeServiceFindVersionsProcedure = "/chunksched.v1.NodeService/FindVersions"
 	// PeerServiceForwardReportsProcedure is the procedure name of the PeerService's ForwardReports RPC.
 	PeerServiceForwardReportsProcedure = "/chunksched.v1.PeerService/ForwardReports"
+	// PeerServiceAnnounceStoredSequenceProcedure is the procedure name of the PeerService's
+	// AnnounceStoredSequence RPC.
+	PeerServiceAnnounceStoredSequenceProcedure = "/chunksched.v1.PeerService/AnnounceStoredSequence"
 	// PeerServiceProbeOriginProcedure is the procedure name of the PeerService's ProbeOrigin RPC.
 	PeerServiceProbeOriginProcedure = "/chunksched.v1.PeerService/ProbeOrigin"
 	// PeerServiceHashObjectProcedure is the procedure name of the PeerService's HashObject RPC.
@@ -339,6 +342,13 @@ var (
 			Procedure:  PeerServiceForwardReportsProcedure,
 		}
 	})
+	peerServiceAnnounceStoredSequenceSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("PeerService").Methods().ByName("AnnounceStoredSequence"),
+			Procedure:  PeerServiceAnnounceStoredSequenceProcedure,
+		}
+	})
 	peerServiceProbeOriginSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -379,6 +389,8 @@ var (
 // PeerServiceClient is a client for the chunksched.v1.PeerService service.
 type PeerServiceClient interface {
 	ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error)
+	// AnnounceStoredSequence lets a follower release the publications that the archive has.
+	AnnounceStoredSequence(context.Context, *v1.StoredSequence) (*v1.AnnounceStoredSequenceResponse, error)
 	// ProbeOrigin succeeds if this scheduler can use the origin.
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
 	// HashObject checks an object that reaches the caller slowly. It fails unless it reads all bytes.
@@ -400,6 +412,8 @@ func NewPeerServiceClient(client *connect.Client) PeerServiceClient {
 // PeerServiceHandler is an implementation of the chunksched.v1.PeerService service.
 type PeerServiceHandler interface {
 	ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error)
+	// AnnounceStoredSequence lets a follower release the publications that the archive has.
+	AnnounceStoredSequence(context.Context, *v1.StoredSequence) (*v1.AnnounceStoredSequenceResponse, error)
 	// ProbeOrigin succeeds if this scheduler can use the origin.
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
 	// HashObject checks an object that reaches the caller slowly. It fails unless it reads all bytes.
@@ -418,6 +432,7 @@ func RegisterPeerServiceHandler(server *connect.Server, svc PeerServiceHandler) 
 	adapter := peerServiceHandler{svc: svc}
 	server.Register(
 		connect.Method{Spec: peerServiceForwardReportsSpec(), Handler: adapter.forwardReports},
+		connect.Method{Spec: peerServiceAnnounceStoredSequenceSpec(), Handler: adapter.announceStoredSequence},
 		connect.Method{Spec: peerServiceProbeOriginSpec(), Handler: adapter.probeOrigin},
 		connect.Method{Spec: peerServiceHashObjectSpec(), Handler: adapter.hashObject},
 		connect.Method{Spec: peerServiceCountRowsSpec(), Handler: adapter.countRows},
@@ -431,6 +446,10 @@ type UnimplementedPeerServiceHandler struct{}
 
 func (UnimplementedPeerServiceHandler) ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.ForwardReports is not implemented")
+}
+
+func (UnimplementedPeerServiceHandler) AnnounceStoredSequence(context.Context, *v1.StoredSequence) (*v1.AnnounceStoredSequenceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.AnnounceStoredSequence is not implemented")
 }
 
 func (UnimplementedPeerServiceHandler) ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error) {
@@ -460,6 +479,14 @@ type peerServiceClient struct {
 func (c *peerServiceClient) ForwardReports(ctx context.Context, req *v1.ReportBatch) (*v1.ForwardReportsResponse, error) {
 	var res v1.ForwardReportsResponse
 	if err := c.client.CallUnary(ctx, peerServiceForwardReportsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *peerServiceClient) AnnounceStoredSequence(ctx context.Context, req *v1.StoredSequence) (*v1.AnnounceStoredSequenceResponse, error) {
+	var res v1.AnnounceStoredSequenceResponse
+	if err := c.client.CallUnary(ctx, peerServiceAnnounceStoredSequenceSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -513,6 +540,18 @@ func (h peerServiceHandler) forwardReports(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.ForwardReports(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h peerServiceHandler) announceStoredSequence(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.StoredSequence
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AnnounceStoredSequence(ctx, &req)
 	if err != nil {
 		return err
 	}
