@@ -201,7 +201,7 @@ func (r *Report) formatRows() []row {
 		{"  until whole copies", r.Parts.WholeCopySeconds.String()},
 		{"fill max/mean", fmt.Sprintf("%.3f", r.FillMaxOverMean)},
 		{"joiner fill time", fmt.Sprintf("%s, %d unfilled", r.JoinerFillSeconds, r.JoinersUnfilled)},
-		{"queries", queries.QueryCounts.String()},
+		{"queries", queries.String()},
 		{"query latency", queries.LatencySeconds.String()},
 		{"remote reads", fmt.Sprintf("%.3g%%", 100*r.RemoteReadFraction)},
 		{"cycle time", r.CycleSeconds.String()},
