@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,8 +22,6 @@ type placement struct {
 	workersByID   map[uint32]*fleetWorker
 	// fullPages collects a full snapshot until its last page.
 	fullPages []*pb.SnapshotDelta
-	// lostCopies are listed copies that are missing from, or corrupt on, their disk.
-	lostCopies map[replicaKey]struct{}
 	// losses holds the times at which a chunk below its floor lost replicas permanently.
 	losses map[*visibleChunk][]time.Duration
 	// splitSince holds the submission time of each version that is served from parts.
@@ -40,22 +39,34 @@ type placement struct {
 type visibleChunk struct {
 	version                   uint64
 	start, end, size          int64
-	replicas                  []int32
+	replicas                  []listedReplica
 	dataset, floor, liveCount int16
 	// The parts of a chunk with isSplit count in its place.
 	isPart, isSplit bool
 }
 
-type replicaKey struct {
-	chunk  *visibleChunk
-	worker int32
+// listedReplica is a worker's index, or its complement if the copy is missing from, or corrupt on, that worker's disk.
+type listedReplica int32
+
+func (r listedReplica) isLost() bool { return r < 0 }
+
+func (r listedReplica) getWorker() int32 { return int32(max(r, ^r)) }
+
+// findReplica returns nil if the chunk is not listed on the worker.
+func (c *visibleChunk) findReplica(worker int32) *listedReplica {
+	for index, replica := range c.replicas {
+		if replica.getWorker() == worker {
+			return &c.replicas[index]
+		}
+	}
+	return nil
 }
 
 func newPlacement(s *scenario.Scenario) placement {
 	return placement{
 		scenario: s, chunks: map[uint64]*visibleChunk{},
 		workersByName: map[string]*fleetWorker{}, workersByID: map[uint32]*fleetWorker{},
-		splitSince: map[uint64]time.Duration{}, lostCopies: map[replicaKey]struct{}{}, losses: map[*visibleChunk][]time.Duration{},
+		splitSince: map[uint64]time.Duration{}, losses: map[*visibleChunk][]time.Duration{},
 	}
 }
 
@@ -144,7 +155,7 @@ func (p *placement) addChunk(routing *pb.RoutingChunk) *visibleChunk {
 		return nil
 	}
 	chunk := &visibleChunk{
-		version: routing.Version, start: routing.Start, end: routing.End, size: routing.Size, replicas: make([]int32, 0, len(routing.Replicas)),
+		version: routing.Version, start: routing.Start, end: routing.End, size: routing.Size, replicas: make([]listedReplica, 0, len(routing.Replicas)),
 		dataset: int16(dataset), floor: int16(p.scenario.Datasets[dataset].Replicas), isPart: routing.Parent != 0,
 	}
 	_, chunk.isSplit = p.splitSince[chunk.version]
@@ -174,20 +185,20 @@ func (p *placement) removeChunk(version uint64, deficient []*visibleChunk) {
 }
 
 func (p *placement) setReplicas(chunk *visibleChunk, workerIDs []uint32) {
-	listed := make([]int32, 0, 16)
+	listed := make([]listedReplica, 0, 16)
 	for _, id := range workerIDs {
 		if worker := p.workersByID[id]; worker != nil {
-			listed = append(listed, worker.index)
+			listed = append(listed, *cmp.Or(chunk.findReplica(worker.index), new(listedReplica(worker.index))))
 		}
 	}
-	for _, index := range chunk.replicas {
-		if !slices.Contains(listed, index) {
-			p.unlistChunk(p.workers[index], chunk)
+	for _, replica := range chunk.replicas {
+		if !slices.Contains(listed, replica) {
+			p.unlistChunk(p.workers[replica.getWorker()], chunk)
 		}
 	}
-	for _, index := range listed {
-		if !slices.Contains(chunk.replicas, index) {
-			p.listChunk(p.workers[index], chunk)
+	for _, replica := range listed {
+		if !slices.Contains(chunk.replicas, replica) {
+			p.listChunk(p.workers[replica.getWorker()], chunk)
 		}
 	}
 	chunk.replicas = append(chunk.replicas[:0], listed...)
@@ -201,8 +212,8 @@ func (p *placement) recountLive(chunk *visibleChunk) {
 		p.finishJoin(chunk.version)
 	}
 	chunk.liveCount = 0
-	for _, index := range chunk.replicas {
-		if _, isLost := p.lostCopies[replicaKey{chunk, index}]; !isLost && !p.workers[index].isDown {
+	for _, replica := range chunk.replicas {
+		if !replica.isLost() && !p.workers[replica].isDown {
 			chunk.liveCount++
 		}
 	}

@@ -90,7 +90,7 @@ func (r *Recorder) RestoreCopies(worker int, isIntact func(version uint64) bool,
 	p.advanceTime(now)
 	for _, chunk := range p.workers[worker].listed {
 		if isIntact(chunk.version) {
-			delete(p.lostCopies, replicaKey{chunk, int32(worker)})
+			*chunk.findReplica(int32(worker)) = listedReplica(worker)
 			p.recountLive(chunk)
 		}
 	}
@@ -129,11 +129,11 @@ func (r *Recorder) ListUnrepairedVersions() []Version {
 }
 
 func (p *placement) loseCopy(worker *fleetWorker, chunk *visibleChunk) {
-	key := replicaKey{chunk, worker.index}
-	if _, isLost := p.lostCopies[key]; isLost {
+	replica := chunk.findReplica(worker.index)
+	if replica.isLost() {
 		return
 	}
-	p.lostCopies[key] = struct{}{}
+	*replica = ^*replica
 	if !worker.hasDeparted {
 		p.requireCopies(chunk, 1)
 	}
@@ -146,7 +146,7 @@ func (p *placement) departWorker(worker *fleetWorker) {
 		return
 	}
 	for _, chunk := range worker.listed {
-		if _, isCounted := p.lostCopies[replicaKey{chunk, worker.index}]; !isCounted {
+		if !chunk.findReplica(worker.index).isLost() {
 			p.requireCopies(chunk, 1)
 		}
 	}
@@ -166,7 +166,6 @@ func (p *placement) unlistChunk(worker *fleetWorker, chunk *visibleChunk) {
 	worker.listed[slices.Index(worker.listed, chunk)] = worker.listed[last]
 	worker.listed = worker.listed[:last]
 	p.addListedBytes(worker, -chunk.size)
-	delete(p.lostCopies, replicaKey{chunk, worker.index})
 }
 
 func (p *placement) addListedBytes(worker *fleetWorker, byteCount int64) {

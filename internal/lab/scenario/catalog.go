@@ -129,7 +129,7 @@ func (c *Catalog) ListChunks(dataset int) []Chunk {
 	return c.copyChunks(c.keyOrder[dataset])
 }
 
-// CountChunks returns the number of chunks in all datasets.
+// CountChunks returns the number of chunks that have a popularity rank, as every initial one has.
 func (c *Catalog) CountChunks() int {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()

@@ -153,7 +153,9 @@ func (c *Catalog) appendChunks(event Event, dataset int, random *rand.Rand) []*C
 	changes := make([]*Change, event.Count)
 	for index := range changes {
 		slot := c.appendChunk(dataset, random)
-		c.insertRank(slot, random)
+		if !c.scenario.isReadByRecency(dataset) {
+			c.insertRank(slot, random)
+		}
 		changes[index] = c.newChange(event, []Chunk{c.chunks[slot]}, nil)
 	}
 	return changes

@@ -42,7 +42,7 @@ func (h *gatewayHost) start() {
 	}
 	config := gatewaycore.Config{Seed: s.random.Uint64(), Site: s.scenario.Sites[h.site].Name}
 	if s.isLarge() {
-		config.Apply = s.checker.applyDelta
+		config.Apply, config.IgnoresRetiredReplicas = s.checker.applyDelta, true
 	}
 	p.gateway, h.process = gatewaycore.New(config, p, p.readClock()), p
 	p.start(p, p)

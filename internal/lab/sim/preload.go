@@ -24,6 +24,8 @@ type preloader struct {
 	batches   []preloadBatch
 	// versions holds those of each worker.
 	versions [][]uint32
+	// operations is the memory of each batch's assignments and completions, which the state does not keep.
+	operations []pb.Operation
 	// ideal replaces the balanced placement if the planner is a baseline.
 	ideal *baseline.Ideal
 }
@@ -36,7 +38,7 @@ type preloadBatch struct {
 }
 
 func (s *simulation) preloadCluster() error {
-	adviseHugePages(estimateHeapBytes(s.catalog.CountChunks()))
+	adviseHugePages(estimateHeapBytes(s.scenario))
 	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: placement.New(), versions: make([][]uint32, len(s.workers))}
 	initialize := &pb.Command{CommandVersion: catalog.MaxCommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
 	if s.options.GetCommonCommandVersion != nil {
@@ -84,8 +86,14 @@ func (s *simulation) preloadCluster() error {
 	return nil
 }
 
-// estimateHeapBytes is about the peak heap of a run with chunkCount chunks.
-func estimateHeapBytes(chunkCount int) int { return 256<<20 + 3500*chunkCount }
+// estimateHeapBytes is about the peak heap of a run.
+func estimateHeapBytes(spec *scenario.Scenario) int {
+	byteCount := 256 << 20
+	for _, dataset := range spec.Datasets {
+		byteCount += dataset.Chunks * (1400 + 700*dataset.Replicas)
+	}
+	return byteCount
+}
 
 func (p *preloader) submitBatch(dataset scenario.Dataset, chunks []scenario.Chunk) error {
 	request := (&scenario.Change{Dataset: dataset.Name, Add: chunks}).BuildRequest(describeObject)
@@ -187,11 +195,14 @@ func (p *preloader) publishBatch(batch preloadBatch) error {
 	floor := len(batch.holders) / int(batch.change.AddedCount)
 	incarnation := p.state.Worker(p.workerIDs[0]).Incarnation()
 	operations := []*pb.Operation{{Kind: placement.OpStartChange, Change: batch.change.Id}}
+	p.operations = extendSlice(p.operations, 2*len(batch.holders))
 	for index, holder := range batch.holders {
 		version, worker := batch.change.FirstVersion+uint64(index/floor), p.workerIDs[holder]
-		operations = append(operations,
-			&pb.Operation{Kind: placement.OpAssign, Version: version, Worker: worker, Reason: pb.Reason_REASON_BULK_CHANGE},
-			&pb.Operation{Kind: placement.OpRecordComplete, Version: version, Worker: worker, Incarnation: incarnation, Applied: p.state.Number() + 1})
+		assignment, completion := &p.operations[2*index], &p.operations[2*index+1]
+		assignment.Kind, assignment.Version, assignment.Worker, assignment.Reason = placement.OpAssign, version, worker, pb.Reason_REASON_BULK_CHANGE
+		completion.Kind, completion.Version, completion.Worker = placement.OpRecordComplete, version, worker
+		completion.Incarnation, completion.Applied = incarnation, p.state.Number()+1
+		operations = append(operations, assignment, completion)
 	}
 	if err := p.applyCycle(append(operations, &pb.Operation{Kind: placement.OpDecideChange, Change: batch.change.Id})); err != nil {
 		return err

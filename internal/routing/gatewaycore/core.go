@@ -63,6 +63,8 @@ type Config struct {
 	Site string
 	// Apply replaces Snapshot.Apply if set. A driver of many cores memoizes it.
 	Apply func(base *snapshot.Snapshot, delta *pb.SnapshotDelta) (*snapshot.Snapshot, error)
+	// IgnoresRetiredReplicas spares a driver of many cores their records, if none of its reads has an AsOf.
+	IgnoresRetiredReplicas bool
 }
 
 // View is what a query pins at its start.
@@ -93,6 +95,8 @@ type Core struct {
 	apply    func(*snapshot.Snapshot, *pb.SnapshotDelta) (*snapshot.Snapshot, error)
 	selector *Selector
 	random   *rand.Rand
+	// ignoresRetiredReplicas is that of the Config.
+	ignoresRetiredReplicas bool
 
 	// storedClusterID is Config.ClusterID, until a restored cluster replaces it.
 	clusterID, storedClusterID string
@@ -143,7 +147,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 	}
 	empty := snapshot.Empty()
 	return &Core{
-		output: output, apply: config.Apply, selector: NewSelector(empty, config.Site),
+		output: output, apply: config.Apply, selector: NewSelector(empty, config.Site), ignoresRetiredReplicas: config.IgnoresRetiredReplicas,
 		storedClusterID: config.ClusterID, settings: empty.Settings(), current: empty, head: empty,
 		freshness: newFreshness(config.Seed), reportedAt: now, renewedAt: unknownTime, readsStartedAt: now,
 		random: rand.New(rand.NewPCG(config.Seed, 0)),
@@ -305,7 +309,7 @@ func (c *Core) receiveDelta(delta *pb.SnapshotDelta, now time.Duration) error {
 		return err
 	}
 	c.contactAt = now
-	if delta.GetNumber() > c.current.Number() {
+	if delta.GetNumber() > c.current.Number() && !c.ignoresRetiredReplicas {
 		c.selector.retiredReplicas.recordDelta(c.current, delta, now)
 	}
 	if delta.Full {
