@@ -88,6 +88,11 @@ func (r *Recorder) ObserveDelta(delta *pb.SnapshotDelta, now time.Duration) {
 	}
 	if !delta.Full {
 		p.applyChanges(delta.Workers, chunks, delta.ExpiredVersions)
+		for _, update := range delta.ReplicaUpdates {
+			if chunk := p.chunks[update.Version]; chunk != nil {
+				p.setReplicas(chunk, update.Replicas)
+			}
+		}
 		return
 	}
 	p.fullPages = append(p.fullPages, &pb.SnapshotDelta{Number: delta.Number, Workers: delta.Workers, Chunks: chunks})

@@ -166,8 +166,8 @@ func listVisibleReplicas(source *snapshot.Snapshot, version uint64) []uint32 {
 // checkListings follows the replicas that a delta lists and unlists.
 func (c *checker) checkListings(previous *snapshot.Snapshot, delta *pb.SnapshotDelta) {
 	versions := slices.Clone(delta.ExpiredVersions)
-	for _, chunk := range delta.Chunks {
-		versions = append(versions, chunk.Version)
+	for version := range snapshot.IterateReplicaLists(delta) {
+		versions = append(versions, version)
 	}
 	for _, version := range versions {
 		before, after := listVisibleReplicas(previous, version), listVisibleReplicas(c.newest, version)

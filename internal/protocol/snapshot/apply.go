@@ -87,7 +87,8 @@ func (s *Snapshot) checkSequence(delta *pb.SnapshotDelta) error {
 }
 
 func (s *Snapshot) isUnchangedBy(delta *pb.SnapshotDelta) bool {
-	entryCount := len(delta.Datasets) + len(delta.Workers) + len(delta.RemovedWorkers) + len(delta.Chunks) + len(delta.ExpiredVersions)
+	entryCount := len(delta.Datasets) + len(delta.Workers) + len(delta.RemovedWorkers) + len(delta.Chunks) +
+		len(delta.ReplicaUpdates) + len(delta.ExpiredVersions)
 	if entryCount > 0 || delta.Full || delta.Settings != nil {
 		return false
 	}

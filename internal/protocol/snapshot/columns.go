@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -57,6 +58,22 @@ func ListChunks(delta *pb.SnapshotDelta) ([]*pb.RoutingChunk, error) {
 		}
 	}
 	return chunks, nil
+}
+
+// IterateReplicaLists yields the ID and the replicas of each version in the delta's chunks and replica updates.
+func IterateReplicaLists(delta *pb.SnapshotDelta) iter.Seq2[uint64, []uint32] {
+	return func(yield func(uint64, []uint32) bool) {
+		for _, update := range delta.GetReplicaUpdates() {
+			if !yield(update.GetVersion(), update.GetReplicas()) {
+				return
+			}
+		}
+		for _, chunk := range delta.GetChunks() {
+			if !yield(chunk.GetVersion(), chunk.GetReplicas()) {
+				return
+			}
+		}
+	}
 }
 
 // readColumns passes each chunk to insert, which must not keep the message.

@@ -27,6 +27,11 @@ var chunkBufferPool = sync.Pool{New: func() any { return &chunkBuffers{indexEdit
 
 // updateChunks removes before it adds: a replacement can precede the update that hides the chunk it overlaps.
 func (e *editor) updateChunks(delta *pb.SnapshotDelta) error {
+	for _, update := range delta.ReplicaUpdates {
+		if err := e.replaceReplicas(update); err != nil {
+			return fmt.Errorf("version %d: %w", update.GetVersion(), err)
+		}
+	}
 	seenVersions := map[uint64]bool{}
 	for _, message := range delta.Chunks {
 		if isPartMessage(message) {
@@ -90,11 +95,6 @@ func newChunk(message *pb.RoutingChunk, dataset *Dataset) *Chunk {
 	return chunk
 }
 
-func (c *Chunk) hasDescriptionOf(other *Chunk) bool {
-	return c.Version == other.Version && c.Start == other.Start && c.End == other.End && c.Size == other.Size && c.Format == other.Format &&
-		c.VisibleFrom == other.VisibleFrom && c.ReplacedAt == other.ReplacedAt && c.SHA256 == other.SHA256 && c.Root == other.Root
-}
-
 func (e *editor) putChunk(message *pb.RoutingChunk) error {
 	if err := e.validateChunk(message); err != nil {
 		return err
@@ -106,9 +106,6 @@ func (e *editor) putChunk(message *pb.RoutingChunk) error {
 	var chunk Chunk
 	chunk.setFromMessage(message, dataset.handle)
 	if !e.isFull {
-		if e.replaceReplicas(dataset.Dataset, &chunk) {
-			return nil
-		}
 		if old := e.findVersion(chunk.Version); old != nil {
 			e.removeChunk(old)
 		}
@@ -127,22 +124,27 @@ func (e *editor) putChunk(message *pb.RoutingChunk) error {
 	return nil
 }
 
-// replaceReplicas applies the update of a visible chunk if it changes nothing else.
-func (e *editor) replaceReplicas(dataset *Dataset, chunk *Chunk) bool {
-	key, block, index := dataset.findPosition(chunk.Start)
-	if block == nil {
-		return false
+func (e *editor) replaceReplicas(update *pb.ReplicaUpdate) error {
+	location, found := e.findLocation(update.GetVersion())
+	if !found || e.isFull {
+		return errors.New("replica_updates names an unknown version")
 	}
-	var old Chunk
-	if block.readDescription(&old, index); !old.hasDescriptionOf(chunk) {
-		return false
+	dataset := e.editDataset(e.datasetNames[location.datasetIndex]).Dataset
+	key, block, index := dataset.findPosition(location.end - 1)
+	var chunk Chunk
+	if block != nil {
+		block.readDescription(&chunk, index)
+	}
+	if chunk.Version != update.Version {
+		return errors.New("replica_updates names a replaced version")
 	}
 	e.replicaIDs, _ = readReplicaList(e.replicaIDs[:0], skipReplicaLists(block.replicas, index))
-	old.Replicas = e.replicaIDs
-	e.addToTotals(dataset, &old, -1)
-	e.addToTotals(dataset, chunk, 1)
+	chunk.Replicas = e.replicaIDs
+	e.addToTotals(dataset, &chunk, -1)
+	chunk.Replicas = update.Replicas
+	e.addToTotals(dataset, &chunk, 1)
 	dataset.blocks.putValue(key, block.replaceReplicas(index, chunk.Replicas), e.owner)
-	return true
+	return validateReplicas(update.Replicas)
 }
 
 func (e *editor) removeChunk(chunk *Chunk) {
@@ -221,9 +223,13 @@ func (e *editor) validateChunk(message *pb.RoutingChunk) error {
 	case max(message.VisibleFrom, message.ReplacedAt) > e.number:
 		return fmt.Errorf("visible_from %d or replaced_at %d is above the snapshot number", message.VisibleFrom, message.ReplacedAt)
 	}
-	for index := 1; index < len(message.Replicas); index++ {
-		if message.Replicas[index-1] >= message.Replicas[index] {
-			return fmt.Errorf("replicas %v are not ascending", message.Replicas)
+	return validateReplicas(message.Replicas)
+}
+
+func validateReplicas(ids []uint32) error {
+	for index := 1; index < len(ids); index++ {
+		if ids[index-1] >= ids[index] {
+			return fmt.Errorf("replicas %v are not ascending", ids)
 		}
 	}
 	return nil

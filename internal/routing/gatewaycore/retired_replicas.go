@@ -33,13 +33,13 @@ type retiredReplica struct {
 func (r *retiredReplicas) recordDelta(previous *snapshot.Snapshot, delta *pb.SnapshotDelta, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, chunk := range delta.GetChunks() {
-		former := previous.Version(chunk.GetVersion())
+	for version, replicas := range snapshot.IterateReplicaLists(delta) {
+		former := previous.Version(version)
 		if former == nil {
 			continue
 		}
 		for _, id := range former.Replicas {
-			if !slices.Contains(chunk.GetReplicas(), id) {
+			if !slices.Contains(replicas, id) {
 				r.addReplica(former.Version, retiredReplica{previous.Worker(id), delta.GetNumber(), now + previous.Settings().Retention()})
 			}
 		}

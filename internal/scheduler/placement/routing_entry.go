@@ -46,7 +46,12 @@ func (s *State) readRoutingEntry(entry *routingEntry, v Version) {
 // isRoutedLike reports whether gateways would see no difference.
 func (e *routingEntry) isRoutedLike(other *routingEntry) bool {
 	return !isRoutedPhase(e.phase) && !isRoutedPhase(other.phase) ||
-		e.phase == other.phase && e.format == other.format && e.replacedAt == other.replacedAt && e.root == other.root && slices.Equal(e.replicas, other.replicas)
+		e.hasDescriptionOf(other) && slices.Equal(e.replicas, other.replicas)
+}
+
+// hasDescriptionOf ignores the replicas.
+func (e *routingEntry) hasDescriptionOf(other *routingEntry) bool {
+	return e.phase == other.phase && e.format == other.format && e.replacedAt == other.replacedAt && e.root == other.root
 }
 
 // writeChunk overwrites and returns chunk, which then refers to the entry's memory.
@@ -69,22 +74,27 @@ func (e *routingEntry) writeChunk(chunk *pb.RoutingChunk) *pb.RoutingChunk {
 func (s *State) addChangedChunks(delta *pb.SnapshotDelta) (superseded []routingEntry) {
 	totals := &s.transaction.result.RoutingChange
 	var current routingEntry
-	var formerChunk pb.RoutingChunk
+	var buffer pb.RoutingChunk
 	for index := range s.transaction.routed {
 		former := &s.transaction.routed[index]
 		if s.readRoutingEntry(&current, former.version); current.isRoutedLike(former) {
 			continue
 		}
 		if superseded = append(superseded, *former); isRoutedPhase(former.phase) {
-			totals.AddChunk(former.writeChunk(&formerChunk), -1)
+			totals.AddChunk(former.writeChunk(&buffer), -1)
 		}
 		if !isRoutedPhase(current.phase) {
 			delta.ExpiredVersions = append(delta.ExpiredVersions, former.version.ID())
 			continue
 		}
-		chunk := new(current).writeChunk(new(pb.RoutingChunk))
-		totals.AddChunk(chunk, +1)
-		delta.Chunks, current.replicas = append(delta.Chunks, chunk), nil
+		totals.AddChunk(current.writeChunk(&buffer), +1)
+		if current.phase == catalog.Visible && !current.version.IsPart() && current.hasDescriptionOf(former) {
+			update := &pb.ReplicaUpdate{Version: current.version.ID(), Replicas: current.replicas}
+			delta.ReplicaUpdates = append(delta.ReplicaUpdates, update)
+		} else {
+			delta.Chunks = append(delta.Chunks, new(current).writeChunk(new(pb.RoutingChunk)))
+		}
+		current.replicas = nil
 	}
 	return superseded
 }

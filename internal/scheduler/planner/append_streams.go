@@ -23,8 +23,9 @@ type appendBacklog struct {
 	queuedCount int
 	// shorterCount is the number of appends in the streams with a shorter backlog, at the last rankAppendBacklogs.
 	shorterCount int64
-	// precedesRepairs means that those of its appends that are not small have priority.Appends.
-	precedesRepairs bool
+	// hasOwnQueue means that its large appends wait in the queue of priority.Appends, and so take the download
+	// slots of large changes first. If precedesRepairs, their downloads have that priority too.
+	hasOwnQueue, precedesRepairs bool
 }
 
 func (t *changeTracker) addAppend(current *changeTask) {
@@ -47,13 +48,11 @@ func (c *changeTask) isAppend() bool { return c.backlog != nil }
 // getCompetingCount returns the number of pending appends that compete with one of the backlog, which it includes.
 func (b *appendBacklog) getCompetingCount() int64 { return b.shorterCount + b.changeCount }
 
-// getSizeClass orders backlogs by their bytes. It is at most maxSizeClass.
+// getSizeClass orders backlogs by their bytes.
 func (b *appendBacklog) getSizeClass() uint64 { return uint64(bits.Len64(uint64(b.byteCount))) }
 
-const maxSizeClass = 64
-
 // rankAppendBacklogs lets the shortest backlogs precede the repairs, as long as their sum is much shorter
-// than those, or takes the fleet less than one transfer.
+// than those, or takes the fleet less than one transfer. They precede large changes while their sum is shorter than those.
 func (t *changeTracker) rankAppendBacklogs() {
 	shortestFirst := slices.SortedFunc(maps.Values(t.appendBacklogs), func(a, b *appendBacklog) int {
 		return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.stream.dataset.Name(), b.stream.dataset.Name()),
@@ -61,20 +60,24 @@ func (t *changeTracker) rankAppendBacklogs() {
 	})
 	maxByteCount := (t.queues.getRepairBytes() + float64(len(t.fleet.Nodes))*t.fleet.Model.MeanSize) / repairWeight
 	var changeCount, byteCount int64
-	hasRisen := false
+	var risen []*appendBacklog
 	for _, backlog := range shortestFirst {
 		backlog.shorterCount = changeCount
 		changeCount, byteCount = changeCount+backlog.changeCount, byteCount+backlog.byteCount
 		precedesRepairs := float64(byteCount) <= maxByteCount
-		hasRisen = hasRisen || precedesRepairs && !backlog.precedesRepairs
-		backlog.precedesRepairs = precedesRepairs
+		hasOwnQueue := precedesRepairs || byteCount <= t.pendingBytes-byteCount
+		if precedesRepairs && !backlog.precedesRepairs || hasOwnQueue && !backlog.hasOwnQueue {
+			risen = append(risen, backlog)
+		}
+		backlog.hasOwnQueue, backlog.precedesRepairs = hasOwnQueue, precedesRepairs
 	}
-	if !hasRisen {
+	if len(risen) == 0 {
 		return
 	}
 	t.started.Scan(func(_ uint64, current *changeTask) bool {
-		if current.reason == priority.LargeChange && current.isAppend() {
+		if current.reason != priority.SmallChange && slices.Contains(risen, current.backlog) {
 			t.raisePriority(current)
+			t.reviewUnready(current)
 		}
 		return true
 	})

@@ -20,7 +20,7 @@ func (t *changeTracker) classifyChange(current *changeTask) pb.Reason {
 		return priority.BulkChange
 	case t.isNearlyPlaced(current):
 		return priority.SmallChange
-	case current.isAppend() && current.backlog.precedesRepairs:
+	case current.isAppend() && current.backlog.hasOwnQueue:
 		return priority.Appends
 	default:
 		return priority.LargeChange

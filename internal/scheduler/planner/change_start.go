@@ -22,7 +22,11 @@ func (t *changeTracker) getSpareBytes(isBulk bool) int64 {
 func (t *changeTracker) getUnreservedBytes() int64 { return t.fleet.FreeBytes - t.reservedBytes }
 
 // getSpaceForChanges returns the space that the change could get if only the listed replicas remained.
+// Those of lost workers count, because their repairs come first, unless the change may use the reserve.
 func (t *changeTracker) getSpaceForChanges(change placement.Change) int64 {
+	if t.byChange[change].canUseReserve {
+		return t.fleet.Capacity - t.fleet.ListedBytes
+	}
 	return t.fleet.Capacity - t.State.GetListedBytes() - t.getHeadroom(change)
 }
 

@@ -53,6 +53,14 @@ func TestCorrectionsContinueAfterRepairsHaveFilledTheFleet(t *testing.T) {
 	}
 }
 
+func TestCorrectionFitsAlthoughTheListedReplicasExceedTheCapacity(t *testing.T) {
+	h, survivors, versions := newOverfullFleet(t)
+	require.Greater(t, 3*len(versions), 110*len(survivors))
+	// The chunk has its floor, so its replacement frees no more than it takes.
+	index := int64(slices.IndexFunc(versions, func(version placement.Version) bool { return version.CountEligible(placement.Listed) == 3 }))
+	h.runUntilVisible(5, h.Put(h.newChunks(index, 1)...))
+}
+
 func TestGrowthDoesNotUseTheReserve(t *testing.T) {
 	h, _, _ := newOverfullFleet(t)
 	appended := h.Put(h.NewChunk(5000, 5010, chunkSize/2))

@@ -101,15 +101,17 @@ func (q *demandQueue) countRemoval(removed demand) {
 
 func (q *demandQueues) newDemand(task *task, reason pb.Reason) demand {
 	added := demand{task: task, dataset: task.version.Dataset(), readRate: q.reads.rates[task.version.ID()], batch: q.StepCount}
+	if task.change != nil {
+		added.backlog = task.change.backlog
+	}
 	switch {
 	case reason == priority.SmallChange:
 		// The largest chunks of a burst get the fastest workers.
 		added.rank = uint64(math.MaxInt64 - task.version.Size())
-	case task.change != nil && task.change.isAppend():
-		added.backlog = task.change.backlog
+	case reason == priority.Appends:
 		added.batch, added.rank = added.backlog.getSizeClass(), task.change.change.ID()
 	case task.change != nil:
-		added.batch = maxSizeClass + task.change.change.ID()
+		added.batch = task.change.change.ID()
 	default:
 		// A version keeps its position when it returns from a backoff or from another queue.
 		// The first of a batch gets the newest joiner. In a fixed order, that would always be the

@@ -183,7 +183,7 @@ func (d *dispatcher) serveDemand(task *task, reason pb.Reason, freeSeconds float
 			task.waitingReason = "waiting until each chunk has a first copy, which may need the free space"
 			return demandBlocked
 		}
-		r := d.selector.newRequest(task, &c, getDownloadReason(reason, &c, c.incoming))
+		r := d.selector.newRequest(task, &c, getDownloadReason(task, reason, &c, c.incoming))
 		r.freeSeconds, r.needsOtherOperator = freeSeconds, reason == operatorDeficit
 		if d.isDeferred(r.reason) {
 			d.tasks.backOff(task, "waiting for silent workers to return")

@@ -53,6 +53,8 @@ type harness struct {
 	received map[placement.Worker]map[uint64]int64
 	// assignedCount counts new downloads by reason.
 	assignedCount map[pb.Reason]int
+	// deltas holds those of the commits.
+	deltas []*pb.SnapshotDelta
 }
 
 func newHarness(t *testing.T) *harness {
@@ -63,6 +65,9 @@ func newHarness(t *testing.T) *harness {
 	h.failures, h.hung, h.bytesPerCycle = map[placement.Worker]*pb.DownloadFailure{}, map[placement.Worker]bool{}, map[placement.Worker]int64{}
 	h.buildRates = map[placement.Worker]int64{}
 	h.Fixture = placementtest.New(t, func(_ *pb.Command, result *placement.Result) {
+		if result.Delta != nil {
+			h.deltas = append(h.deltas, result.Delta)
+		}
 		if h.planner != nil {
 			h.planner.ObserveCommit(result, h.now)
 			h.collector.ObserveCommit(result)

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
@@ -28,10 +26,6 @@ func (q *demandQueues) interleaveDemand(demands []demand) {
 	}
 	moved, current := demands[0], demands[0].task
 	window := min(int(parallelCount/2)+1, len(demands), maxInterleavingWindow)
-	// A backlog of appends stays ahead of what it has overtaken.
-	if end := slices.IndexFunc(demands[:window], func(other demand) bool { return other.backlog != moved.backlog }); end >= 0 {
-		window = end
-	}
 	seed := fleet.GetRank(uint32(current.version.ID())) + current.planned[len(current.planned)-1].ID()
 	index := fleet.GetRank(seed) % uint32(window)
 	copy(demands, demands[1:index+1])

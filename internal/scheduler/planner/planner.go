@@ -119,6 +119,7 @@ func (p *Planner) scanUnsettledVersions() {
 
 func (p *Planner) trackVersion(version placement.Version) {
 	p.tasks.sweep.addVersions(version)
+	p.tasks.sweep.uncounted = append(p.tasks.sweep.uncounted, version)
 	p.hotReplicas.track(version, p.Now)
 	for replica := range version.Replicas() {
 		if replica.State() == placement.Assigned {
@@ -255,8 +256,11 @@ func (p *Planner) planRecovery(step *Step) {
 
 // IsIdle reports whether every marked version has been reviewed.
 func (p *Planner) IsIdle() bool {
-	return p.tasks.dirty.getLength() == 0 && p.tasks.sweep.getLength() == 0
+	return p.tasks.dirty.getLength() == 0 && p.tasks.sweep.getLength() == 0 && len(p.tasks.pacer.deferred) == 0
 }
+
+// IsCounting reports whether CountEndangered lacks the versions of an earlier leader, or of a worker whose condition has changed.
+func (p *Planner) IsCounting() bool { return len(p.tasks.sweep.uncounted) > 0 }
 
 // Step is the input and the output of one cycle.
 type Step = planning.Step

@@ -35,7 +35,12 @@ func (b *balancer) relistForBalance(task *task, c *replicaSummary) {
 		if source == nil {
 			continue
 		}
+		if !b.tasks.admitUpdate(task) {
+			return
+		}
+		// Both copies stay served, so one entry in the deltas can exchange them.
 		b.tasks.emit(task, placement.OpList, replica.Worker(), priority.None)
+		b.tasks.emit(task, placement.OpRetire, source.Worker, priority.None)
 		b.fleet.RelistCopy(version, destination)
 		b.tasks.setMoveSource(task, source)
 		return

@@ -167,7 +167,10 @@ const operatorDeficit = priority.Balance
 
 // getDownloadReason returns the priority of the download that meets a deficit. For
 // operatorDeficit, that is the priority which the version would have without its repeated copies.
-func getDownloadReason(deficit pb.Reason, c *replicaSummary, incoming []placement.Worker) pb.Reason {
+func getDownloadReason(task *task, deficit pb.Reason, c *replicaSummary, incoming []placement.Worker) pb.Reason {
+	if deficit == priority.Appends && !task.change.backlog.precedesRepairs {
+		return priority.LargeChange
+	}
 	if deficit != operatorDeficit {
 		return deficit
 	}

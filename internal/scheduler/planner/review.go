@@ -134,18 +134,30 @@ func (v *reviewer) releaseUselessRecords(task *task) {
 }
 
 // updateListing lists the confirmed replicas or, if there are none, retires one
-// that is surplus. So a move lists its new replica before it retires the old one.
+// that is surplus. So a move lists its new replica before it retires the old one. A dead
+// worker's replica goes in the same step, which makes a repair one entry in the deltas.
 func (v *reviewer) updateListing(task *task, c *replicaSummary) {
 	version := task.version
-	isListing := false
+	addedCount := 0
 	for replica := range version.Replicas() {
 		if v.tasks.getState(version, replica) == placement.Confirmed && replica.Worker().IsEligible() {
+			if !v.tasks.admitUpdate(task) {
+				return
+			}
 			v.tasks.emit(task, placement.OpList, replica.Worker(), priority.None)
-			isListing = true
+			addedCount++
 		}
 	}
 	// The surplus may be the replacement of an overdue holder.
-	if isListing || c.reportingCount < c.aliveCount {
+	if c.reportingCount < c.aliveCount {
+		return
+	}
+	if addedCount > 0 {
+		holders := listHolders(version)
+		index := slices.IndexFunc(holders, func(worker placement.Worker) bool { return worker.Liveness() == placement.Dead })
+		if index >= 0 && len(holders)+addedCount > version.Floor() {
+			v.tasks.emit(task, placement.OpRetire, holders[index], priority.None)
+		}
 		return
 	}
 	for replica := range version.Replicas() {
@@ -155,7 +167,7 @@ func (v *reviewer) updateListing(task *task, c *replicaSummary) {
 			v.tasks.emit(task, placement.OpRetire, replica.Worker(), priority.None)
 		}
 	}
-	if surplus := v.selectSurplusReplica(task, c); !surplus.IsZero() {
+	if surplus := v.selectSurplusReplica(task, c); !surplus.IsZero() && v.tasks.admitUpdate(task) {
 		v.tasks.emit(task, placement.OpRetire, surplus, priority.None)
 	}
 }
@@ -259,7 +271,10 @@ func (v *reviewer) reuseRetiredCopies(task *task, c *replicaSummary, isDraining 
 		case reason != priority.Unavailable && v.prefersDownload(version, c, worker):
 			continue
 		case version.Phase() == catalog.Visible && !fleet.IsJoining(version):
-			v.tasks.emit(task, placement.OpList, worker, priority.None)
+			// A copy whose listing is deferred still counts, or a download would replace it.
+			if v.tasks.admitUpdate(task) {
+				v.tasks.emit(task, placement.OpList, worker, priority.None)
+			}
 			if isDraining && task.unreliableHolder.IsZero() && len(c.holders) > 0 {
 				// The same holders could otherwise restart the drain's retention forever.
 				task.unreliableHolder = c.holders[0]
@@ -298,7 +313,7 @@ func (v *reviewer) promoteDownloads(task *task, c *replicaSummary) {
 	// Each download meets the most urgent need that those before it leave.
 	counted := slices.Clone(task.planned)
 	for _, replica := range downloads {
-		if urgency := getDownloadReason(v.tasks.getDeficit(task, c, counted), c, counted); urgency != priority.None && nodeprotocol.Precedes(urgency, replica.Reason()) {
+		if urgency := getDownloadReason(task, v.tasks.getDeficit(task, c, counted), c, counted); urgency != priority.None && nodeprotocol.Precedes(urgency, replica.Reason()) {
 			v.tasks.emit(task, placement.OpAssign, replica.Worker(), urgency).SourceWorker = replica.Source()
 		}
 		counted = append(counted, replica.Worker())
@@ -365,7 +380,9 @@ func (v *reviewer) reviewVersions() {
 			v.tasks.markDirty(task)
 		}
 	}
+	v.tasks.countEndangeredVersions()
 	v.tasks.markOverdueVersions()
+	v.tasks.markDeferredUpdates()
 	v.reviewDirtyTasks()
 	sweepCount := min(max(v.tasks.sweep.getLength()/2, minSweepPerStep), maxReviewsPerStep)
 	if v.Step.MassFailure {

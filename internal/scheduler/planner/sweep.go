@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 )
@@ -18,6 +19,8 @@ const (
 // workers come first, because a restart of many workers queues millions that need nothing.
 type sweepQueue struct {
 	lost, suspect, other []placement.Version
+	// uncounted holds those that may have fallen below their floor, until countEndangeredVersions.
+	uncounted []placement.Version
 	// deferredWorkers follow other, each once. deferredCounts has their numbers of versions, which deferredTotal sums.
 	deferredWorkers []placement.Worker
 	deferredCounts  map[placement.Worker]int
@@ -29,6 +32,9 @@ func (q *sweepQueue) addVersions(versions ...placement.Version) {
 }
 
 func (q *sweepQueue) addWorker(worker placement.Worker) {
+	if fleet.IsLost(worker) || worker.Liveness() == placement.Suspect {
+		q.uncounted = slices.AppendSeq(q.uncounted, worker.Versions())
+	}
 	switch {
 	case fleet.IsLost(worker):
 		q.lost = slices.AppendSeq(q.lost, worker.Versions())
@@ -63,4 +69,19 @@ func (q *sweepQueue) popVersion() (version placement.Version) {
 		}
 	}
 	return version
+}
+
+// countEndangeredVersions runs ahead of the reviews, which take much longer, so that the status is soon complete.
+func (t *taskTable) countEndangeredVersions() {
+	const maxCountsPerStep = 16 * maxReviewsPerStep
+	count := min(len(t.sweep.uncounted), maxCountsPerStep)
+	for _, version := range t.sweep.uncounted[:count] {
+		// The task of any other version would need a review to end.
+		if version.Phase() == catalog.Visible && CountServingReplicas(version) < version.Floor() {
+			t.updateAvailability(t.getTask(version))
+		}
+	}
+	if t.sweep.uncounted = t.sweep.uncounted[count:]; len(t.sweep.uncounted) == 0 {
+		t.sweep.uncounted = nil
+	}
 }

@@ -52,6 +52,7 @@ type taskTable struct {
 	dirty  reviewQueue
 	sweep  sweepQueue
 	timers keyqueue.Timers[*task]
+	pacer  listingPacer
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
 	overdueChanges []placement.Worker
 	// confirming holds the replicas that the current step confirms.
@@ -63,7 +64,10 @@ type taskTable struct {
 }
 
 func newTaskTable(context *planning.Context, reads *readRates) *taskTable {
-	return &taskTable{Context: context, reads: reads, byVersion: map[placement.Version]*task{}, confirming: map[replicaKey]bool{}}
+	return &taskTable{
+		Context: context, reads: reads, byVersion: map[placement.Version]*task{}, confirming: map[replicaKey]bool{},
+		pacer: listingPacer{isDeferred: map[placement.Version]bool{}},
+	}
 }
 
 type replicaKey struct {
@@ -80,6 +84,8 @@ type task struct {
 	// the workers to which that step adds it.
 	reviewedIn uint64
 	planned    []placement.Worker
+	// updatedIn is the last step that changes its listed replicas.
+	updatedIn uint64
 
 	// queuedAs is the queue in which it waits for a destination, if any.
 	queuedAs, lastQueuedAs pb.Reason

@@ -58,6 +58,7 @@ type Planner interface {
 	SaveTimers(timers *pb.LeaderTimers, now time.Duration)
 	ResumeTimers(timers *pb.LeaderTimers)
 	IsIdle() bool
+	IsCounting() bool
 	Explainer
 }
 

@@ -75,7 +75,6 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	}
 	l.recovery.downloads.prepareStep(step)
 	l.planner.Plan(step)
-	l.hasReviewedAllChunks = l.hasReviewedAllChunks || !l.state.IsRestoring() && l.planner.IsIdle()
 	l.probeDestinations(step)
 	// A drop relies on the liveness of the other holders.
 	if l.areVerdictsCurrent(now) {

@@ -33,8 +33,6 @@ type leader struct {
 
 	explanations map[uint64]changeExplanation
 	availability observedAvailability
-	// hasReviewedAllChunks means that the planner has been idle after a cycle of this term.
-	hasReviewedAllChunks bool
 
 	archive archiveProgress
 	// sources holds the schedulers that forward reports, this one included.

@@ -126,7 +126,7 @@ func (l *leader) findObservedBelowFloor(observed workerObservations) (counts map
 func (l *leader) countEndangered(status *pb.GetStatusResponse, observed workerObservations, now time.Duration) {
 	if observed == nil {
 		status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
-		status.CountingChunks = !l.hasReviewedAllChunks && now-l.startedAt < l.settings.RepairDelay && (!l.planner.IsIdle() || l.isFenced(now))
+		status.CountingChunks = l.planner.IsCounting() || l.isFenced(now)
 		return
 	}
 	cached, number, sequence := &l.availability, l.state.Number(), l.state.Catalog().Sequence()

@@ -3335,9 +3335,11 @@ type SnapshotDelta struct {
 	// neither, so a snapshot that came from one fails this check and is replaced.
 	ExtendedChecksum *uint64 `protobuf:"fixed64,18,opt,name=extended_checksum,json=extendedChecksum,proto3,oneof" json:"extended_checksum,omitempty"`
 	// The index of a page of a full snapshot. Schedulers of v0.3.0 send zero.
-	PageIndex     uint32 `protobuf:"varint,19,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageIndex uint32 `protobuf:"varint,19,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
+	// The visible chunks of which nothing else has changed. They are not in chunks.
+	ReplicaUpdates []*ReplicaUpdate `protobuf:"bytes,25,rep,name=replica_updates,json=replicaUpdates,proto3" json:"replica_updates,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotDelta) Reset() {
@@ -3496,6 +3498,67 @@ func (x *SnapshotDelta) GetPageIndex() uint32 {
 	return 0
 }
 
+func (x *SnapshotDelta) GetReplicaUpdates() []*ReplicaUpdate {
+	if x != nil {
+		return x.ReplicaUpdates
+	}
+	return nil
+}
+
+// ReplicaUpdate has a tenth of the bytes of a RoutingChunk.
+type ReplicaUpdate struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// All its workers, ascending.
+	Replicas      []uint32 `protobuf:"varint,2,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaUpdate) Reset() {
+	*x = ReplicaUpdate{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaUpdate) ProtoMessage() {}
+
+func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaUpdate.ProtoReflect.Descriptor instead.
+func (*ReplicaUpdate) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ReplicaUpdate) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReplicaUpdate) GetReplicas() []uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 // ChunkColumns holds RoutingChunks of one dataset in fewer bytes. Each
 // list but replicas has one element for each chunk. A difference wraps around at
 // 64 bits, and the first chunk follows one whose fields are all zero.
@@ -3525,7 +3588,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3600,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3613,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -3650,7 +3713,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3725,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3738,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -3769,7 +3832,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3844,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3857,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3904,7 +3967,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3979,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +3992,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3998,7 +4061,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4073,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4086,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -4133,7 +4196,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4208,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4221,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -4258,7 +4321,7 @@ type WorkerPreemption struct {
 
 func (x *WorkerPreemption) Reset() {
 	*x = WorkerPreemption{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4333,7 @@ func (x *WorkerPreemption) String() string {
 func (*WorkerPreemption) ProtoMessage() {}
 
 func (x *WorkerPreemption) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4346,7 @@ func (x *WorkerPreemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPreemption.ProtoReflect.Descriptor instead.
 func (*WorkerPreemption) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WorkerPreemption) GetWorker() uint32 {
@@ -4323,7 +4386,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4398,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4411,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -4390,7 +4453,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4465,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4478,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -4440,7 +4503,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +4515,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +4528,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 // StoredSequence is the last record of an epoch whose write the archive's store has acknowledged.
@@ -4479,7 +4542,7 @@ type StoredSequence struct {
 
 func (x *StoredSequence) Reset() {
 	*x = StoredSequence{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4491,7 +4554,7 @@ func (x *StoredSequence) String() string {
 func (*StoredSequence) ProtoMessage() {}
 
 func (x *StoredSequence) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4504,7 +4567,7 @@ func (x *StoredSequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSequence.ProtoReflect.Descriptor instead.
 func (*StoredSequence) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StoredSequence) GetEpoch() uint64 {
@@ -4529,7 +4592,7 @@ type AnnounceStoredSequenceResponse struct {
 
 func (x *AnnounceStoredSequenceResponse) Reset() {
 	*x = AnnounceStoredSequenceResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4604,7 @@ func (x *AnnounceStoredSequenceResponse) String() string {
 func (*AnnounceStoredSequenceResponse) ProtoMessage() {}
 
 func (x *AnnounceStoredSequenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4617,7 @@ func (x *AnnounceStoredSequenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceStoredSequenceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceStoredSequenceResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 type ProbeOriginRequest struct {
@@ -4569,7 +4632,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4581,7 +4644,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4594,7 +4657,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -4619,7 +4682,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4694,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4707,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 // The fields are those of the leader's own check.
@@ -4660,7 +4723,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4672,7 +4735,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,7 +4748,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -4725,7 +4788,7 @@ type CountRowsRequest struct {
 
 func (x *CountRowsRequest) Reset() {
 	*x = CountRowsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4800,7 @@ func (x *CountRowsRequest) String() string {
 func (*CountRowsRequest) ProtoMessage() {}
 
 func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4813,7 @@ func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsRequest.ProtoReflect.Descriptor instead.
 func (*CountRowsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CountRowsRequest) GetObject() *ChunkSpec {
@@ -4770,7 +4833,7 @@ type CountRowsResponse struct {
 
 func (x *CountRowsResponse) Reset() {
 	*x = CountRowsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4782,7 +4845,7 @@ func (x *CountRowsResponse) String() string {
 func (*CountRowsResponse) ProtoMessage() {}
 
 func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4795,7 +4858,7 @@ func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsResponse.ProtoReflect.Descriptor instead.
 func (*CountRowsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CountRowsResponse) GetCounts() map[string]int64 {
@@ -4817,7 +4880,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4829,7 +4892,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4842,7 +4905,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -4876,7 +4939,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[54]
+	mi := &file_chunksched_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4888,7 +4951,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[54]
+	mi := &file_chunksched_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4901,7 +4964,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -4927,7 +4990,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[55]
+	mi := &file_chunksched_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4939,7 +5002,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[55]
+	mi := &file_chunksched_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4952,7 +5015,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{55}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -4998,7 +5061,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[56]
+	mi := &file_chunksched_v1_node_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5010,7 +5073,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[56]
+	mi := &file_chunksched_v1_node_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5023,7 +5086,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{56}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{57}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -5300,7 +5363,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\thit_count\x18\x03 \x01(\rR\bhitCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x04R\tbyteCount\x12#\n" +
-	"\rrefusal_count\x18\x05 \x01(\rR\frefusalCount\"\xff\x05\n" +
+	"\rrefusal_count\x18\x05 \x01(\rR\frefusalCount\"\xc6\x06\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -5322,8 +5385,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0fproofs_required\x18\x10 \x01(\bR\x0eproofsRequired\x120\n" +
 	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"page_index\x18\x13 \x01(\rR\tpageIndexB\x14\n" +
-	"\x12_extended_checksumJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\xa0\x03\n" +
+	"page_index\x18\x13 \x01(\rR\tpageIndex\x12E\n" +
+	"\x0freplica_updates\x18\x19 \x03(\v2\x1c.chunksched.v1.ReplicaUpdateR\x0ereplicaUpdatesB\x14\n" +
+	"\x12_extended_checksumJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"E\n" +
+	"\rReplicaUpdate\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
+	"\breplicas\x18\x02 \x03(\rR\breplicas\"\xa0\x03\n" +
 	"\fChunkColumns\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12/\n" +
 	"\x13version_differences\x18\x02 \x03(\x12R\x12versionDifferences\x12\x12\n" +
@@ -5497,7 +5564,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),                   // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                       // 1: chunksched.v1.FailureKind
@@ -5537,58 +5604,59 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*GatewayReport)(nil),                  // 35: chunksched.v1.GatewayReport
 	(*VersionReads)(nil),                   // 36: chunksched.v1.VersionReads
 	(*SnapshotDelta)(nil),                  // 37: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),                   // 38: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),                  // 39: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),                   // 40: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),                    // 41: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),                   // 42: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),                   // 43: chunksched.v1.LeaderTimers
-	(*WorkerPreemption)(nil),               // 44: chunksched.v1.WorkerPreemption
-	(*WorkerPenalty)(nil),                  // 45: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                        // 46: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),         // 47: chunksched.v1.ForwardReportsResponse
-	(*StoredSequence)(nil),                 // 48: chunksched.v1.StoredSequence
-	(*AnnounceStoredSequenceResponse)(nil), // 49: chunksched.v1.AnnounceStoredSequenceResponse
-	(*ProbeOriginRequest)(nil),             // 50: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),            // 51: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),              // 52: chunksched.v1.HashObjectRequest
-	(*CountRowsRequest)(nil),               // 53: chunksched.v1.CountRowsRequest
-	(*CountRowsResponse)(nil),              // 54: chunksched.v1.CountRowsResponse
-	(*HashRangeRequest)(nil),               // 55: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),              // 56: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),           // 57: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),          // 58: chunksched.v1.InspectWorkerResponse
-	nil,                                    // 59: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                                    // 60: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	nil,                                    // 61: chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	nil,                                    // 62: chunksched.v1.CountRowsResponse.CountsEntry
-	(*Settings)(nil),                       // 63: chunksched.v1.Settings
-	(*WorkerContact)(nil),                  // 64: chunksched.v1.WorkerContact
-	(*RelayList)(nil),                      // 65: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),                   // 66: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),                      // 67: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),                      // 68: chunksched.v1.ChunkSpec
-	(Reason)(0),                            // 69: chunksched.v1.Reason
-	(*PartClaims)(nil),                     // 70: chunksched.v1.PartClaims
-	(*WorkerSpec)(nil),                     // 71: chunksched.v1.WorkerSpec
-	(TransferSource)(0),                    // 72: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),            // 73: google.protobuf.Duration
-	(*Dataset)(nil),                        // 74: chunksched.v1.Dataset
-	(ChunkFormat)(0),                       // 75: chunksched.v1.ChunkFormat
-	(Liveness)(0),                          // 76: chunksched.v1.Liveness
-	(*Relay)(nil),                          // 77: chunksched.v1.Relay
-	(ObjectState)(0),                       // 78: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),                   // 79: chunksched.v1.AcceptSchema
+	(*ReplicaUpdate)(nil),                  // 38: chunksched.v1.ReplicaUpdate
+	(*ChunkColumns)(nil),                   // 39: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),                  // 40: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),                   // 41: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),                    // 42: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),                   // 43: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),                   // 44: chunksched.v1.LeaderTimers
+	(*WorkerPreemption)(nil),               // 45: chunksched.v1.WorkerPreemption
+	(*WorkerPenalty)(nil),                  // 46: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                        // 47: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),         // 48: chunksched.v1.ForwardReportsResponse
+	(*StoredSequence)(nil),                 // 49: chunksched.v1.StoredSequence
+	(*AnnounceStoredSequenceResponse)(nil), // 50: chunksched.v1.AnnounceStoredSequenceResponse
+	(*ProbeOriginRequest)(nil),             // 51: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),            // 52: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),              // 53: chunksched.v1.HashObjectRequest
+	(*CountRowsRequest)(nil),               // 54: chunksched.v1.CountRowsRequest
+	(*CountRowsResponse)(nil),              // 55: chunksched.v1.CountRowsResponse
+	(*HashRangeRequest)(nil),               // 56: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),              // 57: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),           // 58: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),          // 59: chunksched.v1.InspectWorkerResponse
+	nil,                                    // 60: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                                    // 61: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	nil,                                    // 62: chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	nil,                                    // 63: chunksched.v1.CountRowsResponse.CountsEntry
+	(*Settings)(nil),                       // 64: chunksched.v1.Settings
+	(*WorkerContact)(nil),                  // 65: chunksched.v1.WorkerContact
+	(*RelayList)(nil),                      // 66: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),                   // 67: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),                      // 68: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),                      // 69: chunksched.v1.ChunkSpec
+	(Reason)(0),                            // 70: chunksched.v1.Reason
+	(*PartClaims)(nil),                     // 71: chunksched.v1.PartClaims
+	(*WorkerSpec)(nil),                     // 72: chunksched.v1.WorkerSpec
+	(TransferSource)(0),                    // 73: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),            // 74: google.protobuf.Duration
+	(*Dataset)(nil),                        // 75: chunksched.v1.Dataset
+	(ChunkFormat)(0),                       // 76: chunksched.v1.ChunkFormat
+	(Liveness)(0),                          // 77: chunksched.v1.Liveness
+	(*Relay)(nil),                          // 78: chunksched.v1.Relay
+	(ObjectState)(0),                       // 79: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),                   // 80: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	4,   // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
 	3,   // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	63,  // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	64,  // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	64,  // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	65,  // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
 	6,   // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
 	3,   // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
 	9,   // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	65,  // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	66,  // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
 	9,   // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,   // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	18,  // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
@@ -5598,19 +5666,19 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	13,  // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	7,   // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	15,  // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	66,  // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	63,  // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	67,  // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	67,  // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	64,  // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	68,  // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	16,  // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	68,  // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	69,  // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	39,  // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	69,  // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	70,  // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	40,  // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	24,  // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	17,  // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	70,  // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
-	39,  // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
+	71,  // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
+	40,  // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
 	3,   // 28: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	71,  // 29: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	72,  // 29: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	20,  // 30: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	21,  // 31: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	22,  // 32: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
@@ -5618,8 +5686,8 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	10,  // 34: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
 	0,   // 35: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,   // 36: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	72,  // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	39,  // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	73,  // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	40,  // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	27,  // 39: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	16,  // 40: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
 	2,   // 41: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
@@ -5635,68 +5703,69 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	31,  // 51: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
 	33,  // 52: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
 	36,  // 53: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	73,  // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	74,  // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	19,  // 55: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	19,  // 56: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	19,  // 57: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
 	19,  // 58: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	63,  // 59: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	74,  // 60: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	39,  // 61: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	40,  // 62: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	38,  // 63: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	75,  // 64: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	76,  // 65: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	77,  // 66: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	75,  // 67: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	46,  // 68: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	18,  // 69: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	35,  // 70: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	42,  // 71: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	78,  // 72: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	75,  // 73: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	79,  // 74: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	59,  // 75: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	60,  // 76: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	45,  // 77: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	61,  // 78: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	44,  // 79: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
-	69,  // 80: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
-	68,  // 81: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	68,  // 82: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	68,  // 83: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	62,  // 84: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	68,  // 85: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27,  // 86: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	77,  // 87: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	77,  // 88: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11,  // 89: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28,  // 90: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23,  // 91: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25,  // 92: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	41,  // 93: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	48,  // 94: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
-	50,  // 95: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	52,  // 96: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	53,  // 97: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	55,  // 98: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	57,  // 99: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12,  // 100: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29,  // 101: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24,  // 102: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26,  // 103: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	47,  // 104: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	49,  // 105: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
-	51,  // 106: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	42,  // 107: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	54,  // 108: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	56,  // 109: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	58,  // 110: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	100, // [100:111] is the sub-list for method output_type
-	89,  // [89:100] is the sub-list for method input_type
-	89,  // [89:89] is the sub-list for extension type_name
-	89,  // [89:89] is the sub-list for extension extendee
-	0,   // [0:89] is the sub-list for field type_name
+	64,  // 59: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	75,  // 60: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	40,  // 61: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	41,  // 62: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	39,  // 63: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	38,  // 64: chunksched.v1.SnapshotDelta.replica_updates:type_name -> chunksched.v1.ReplicaUpdate
+	76,  // 65: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	77,  // 66: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	78,  // 67: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	76,  // 68: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	47,  // 69: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	18,  // 70: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	35,  // 71: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	43,  // 72: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	79,  // 73: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	76,  // 74: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	80,  // 75: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	60,  // 76: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	61,  // 77: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	46,  // 78: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	62,  // 79: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	45,  // 80: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
+	70,  // 81: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
+	69,  // 82: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	69,  // 83: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	69,  // 84: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	63,  // 85: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	69,  // 86: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27,  // 87: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	78,  // 88: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	78,  // 89: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11,  // 90: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28,  // 91: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23,  // 92: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25,  // 93: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	42,  // 94: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	49,  // 95: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
+	51,  // 96: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	53,  // 97: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	54,  // 98: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	56,  // 99: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	58,  // 100: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12,  // 101: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29,  // 102: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24,  // 103: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26,  // 104: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	48,  // 105: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	50,  // 106: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
+	52,  // 107: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	43,  // 108: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	55,  // 109: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	57,  // 110: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	59,  // 111: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	101, // [101:112] is the sub-list for method output_type
+	90,  // [90:101] is the sub-list for method input_type
+	90,  // [90:90] is the sub-list for extension type_name
+	90,  // [90:90] is the sub-list for extension extendee
+	0,   // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -5733,14 +5802,14 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_RetiredReplicas)(nil),
 	}
 	file_chunksched_v1_node_proto_msgTypes[35].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[48].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -52,6 +54,13 @@ func (t *table) applyDelta(delta *pb.SnapshotDelta) bool {
 	}
 	for _, worker := range delta.Workers {
 		t.workers[worker.Id] = worker
+	}
+	// The observer takes each update as a whole chunk. The table lacks the hidden ones.
+	for _, update := range delta.ReplicaUpdates {
+		if chunk := proto.CloneOf(t.chunks[update.Version]); chunk != nil {
+			chunk.Replicas = update.Replicas
+			delta.Chunks = append(delta.Chunks, chunk)
+		}
 	}
 	for _, chunk := range delta.Chunks {
 		t.digest += hashChunk(chunk) - hashChunk(t.chunks[chunk.Version])

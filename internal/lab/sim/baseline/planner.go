@@ -119,6 +119,9 @@ func (p *Planner) ObserveReads(*pb.GatewayReport, time.Duration) {}
 // IsIdle reports whether every marked version has been reviewed.
 func (p *Planner) IsIdle() bool { return len(p.dirty) == 0 }
 
+// IsCounting is true until every marked version has been reviewed.
+func (p *Planner) IsCounting() bool { return !p.IsIdle() }
+
 // Plan adds the operations of one cycle to step.
 func (p *Planner) Plan(step *planner.Step) {
 	p.step, p.isReviewed, p.isConfirming = step, map[placement.Version]bool{}, map[replicaKey]bool{}

@@ -52,7 +52,7 @@ type Fleet struct {
 	BlockSizes blockSizes
 
 	// Sums over the members.
-	Capacity, ActiveBytes, FreeBytes, budget int64
+	Capacity, ActiveBytes, ListedBytes, FreeBytes, budget int64
 	// UsableCapacity sums the capacities of Usable.
 	UsableCapacity int64
 	// queryCapacity sums the declared values; defaultedCount members declare none.
@@ -93,7 +93,7 @@ type IndexEntry struct {
 	operator, Provider                             string
 	blockSize                                      uint32
 	Fill, Budget, queryCapacity                    float64
-	Capacity, ActiveBytes, FreeBytes               int64
+	Capacity, ActiveBytes, listedBytes, FreeBytes  int64
 	originRate, runningOriginRate                  int64
 }
 
@@ -215,6 +215,7 @@ func (f *Fleet) buildEntry(current *Node) IndexEntry {
 		queryCapacity: worker.Spec().GetQueryCapacity(),
 		Capacity:      worker.Spec().GetCapacity(),
 		ActiveBytes:   worker.GetActiveBytes() + current.activatedBytes - current.outgoingBytes,
+		listedBytes:   worker.GetListedBytes(),
 		FreeBytes:     max(current.GetFreeBytes(), 0),
 	}
 	if entry.originRate > 0 {
@@ -270,6 +271,7 @@ func (f *Fleet) accumulate(entry *IndexEntry, sign int64) {
 		f.UsableCapacity += sign * entry.Capacity
 	}
 	f.ActiveBytes += sign * entry.ActiveBytes
+	f.ListedBytes += sign * entry.listedBytes
 	f.FreeBytes += sign * entry.FreeBytes
 	f.budget += sign * int64(entry.Budget)
 	f.queryCapacity += float64(sign) * entry.queryCapacity
