@@ -16,6 +16,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
+const keepAliveDocument = `{"status":102}`
+
 // newSilentScanClient returns a client whose gateway continues a scan only after two health checks, or hangs in them.
 // After its header, a healthy one sends keep-alive markers instead, for longer than the timeout of a scan.
 func newSilentScanClient(t *testing.T, sendsHeader, isHealthy bool) *Client {

@@ -29,9 +29,10 @@ const (
 	problemSeparator = 0x1e
 	// endMarkerHeader requests and announces a last document with the status 200.
 	endMarkerHeader = "Chunksched-End-Marker"
-	// keepAliveHeader requests keepAliveDocument, after a problemSeparator, whenever such an answer is silent for that many milliseconds.
-	keepAliveHeader   = "Chunksched-Keep-Alive"
-	keepAliveDocument = `{"status":102}`
+	// keepAliveHeader requests a document with the status 102, after a problemSeparator, whenever such an answer is silent for that many milliseconds.
+	keepAliveHeader = "Chunksched-Keep-Alive"
+	// progressHeader requests next_key in those documents.
+	progressHeader = "Chunksched-Progress"
 	// stallTimeoutFactor, times Config.AttemptTimeout, limits a silence within an answer. It
 	// lets a gateway try several replicas of a chunk.
 	stallTimeoutFactor = 10
@@ -78,7 +79,15 @@ type Query struct {
 	Fields []string
 	// AllowUnknownFields accepts a field that no row of JSON Lines in the range has. Set it to resume an answer.
 	AllowUnknownFields bool
+	// Alternatives replace Where, and may have up to 100,000 values. A row is selected if it meets one of them.
+	Alternatives []Alternative
+	// Limit, if not zero, ends the answer after that many rows, and the other rows of the last one's key. It implies ReportProgress.
+	Limit int64
+	// ReportProgress makes Answer.NextKey available. The answer may then start before its first row.
+	ReportProgress bool
 
+	// explains replaces the rows by an Explanation.
+	explains bool
 	// metadata, if not nil, replaces the request for rows.
 	metadata *metadataRequest
 }
@@ -134,6 +143,17 @@ type Answer struct {
 	isInsideRow bool
 	// err is returned by every further Read.
 	err error
+	// nextKey is that of the last marker that had one.
+	nextKey *int64
+}
+
+// NextKey returns a key below which all selected rows have been read, for a query with ReportProgress. To continue
+// after io.EOF, repeat the query from that key, with Snapshot. After ErrIncomplete, first drop the rows from that key on.
+func (a *Answer) NextKey() (key int64, isKnown bool) {
+	if a.nextKey == nil {
+		return 0, false
+	}
+	return *a.nextKey, true
 }
 
 func (a *Answer) Read(buffer []byte) (length int, err error) {
@@ -151,7 +171,7 @@ func (a *Answer) readUntilDocument(buffer []byte) (int, error) {
 	length, err := source.Read(buffer)
 	if index := bytes.IndexByte(buffer[:length], problemSeparator); index >= 0 {
 		a.unread = *bytes.NewBuffer(slices.Concat(buffer[index+1:length], a.unread.Bytes()))
-		return index, readDocument(io.MultiReader(&a.unread, a.body))
+		return index, a.readDocument()
 	}
 	if !stallTimer.Stop() {
 		err = fmt.Errorf("the gateway has sent nothing for %s", a.stallTimeout)
@@ -171,24 +191,33 @@ func (a *Answer) readUntilDocument(buffer []byte) (int, error) {
 	return length, err
 }
 
-// readDocument returns nil for keepAliveDocument, and io.EOF for the end marker. After any
-// other document than the first, it reads all of rest, so that the connection can be reused.
-func readDocument(rest io.Reader) error {
-	start, startErr := io.ReadAll(io.LimitReader(rest, int64(len(keepAliveDocument))))
-	if string(start) == keepAliveDocument {
+// readDocument returns nil for a keep-alive marker, and io.EOF for the end marker. After any
+// other document than the first, it reads all of the body, so that the connection can be reused.
+func (a *Answer) readDocument() error {
+	var document struct {
+		QueryError
+		NextKey *int64 `json:"next_key"`
+	}
+	rest := io.LimitReader(io.MultiReader(&a.unread, a.body), maxProblemBytes)
+	decoder := json.NewDecoder(rest)
+	if decoder.Decode(&document) != nil {
+		return ErrIncomplete
+	}
+	following, _ := io.ReadAll(decoder.Buffered()) // That is in memory.
+	if document.Status == http.StatusProcessing {
+		a.unread, a.nextKey = *bytes.NewBuffer(append(following, a.unread.Bytes()...)), cmp.Or(document.NextKey, a.nextKey)
 		return nil
 	}
-	var document QueryError
-	encoded, err := io.ReadAll(io.MultiReader(bytes.NewReader(start), io.LimitReader(rest, maxProblemBytes)))
-	err = cmp.Or(startErr, err)
+	trailing, err := io.ReadAll(rest)
 	switch {
-	case json.Unmarshal(encoded, &document) != nil:
+	case len(bytes.TrimSpace(append(following, trailing...))) > 0:
 		return ErrIncomplete
 	case document.Status != http.StatusOK:
-		return fmt.Errorf("%w: %w", ErrIncomplete, &document)
+		return fmt.Errorf("%w: %w", ErrIncomplete, &document.QueryError)
 	case err != nil: // The checksum of a compressed answer follows the marker.
 		return fmt.Errorf("%w: %s", ErrIncomplete, err.Error())
 	}
+	a.nextKey = cmp.Or(document.NextKey, a.nextKey)
 	return io.EOF
 }
 
@@ -270,7 +299,7 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 			cancel() // That releases the body.
 		}
 	}()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, query.buildURL(c.config.Gateways[gatewayIndex]), nil)
+	request, err := query.buildRequest(ctx, c.config.Gateways[gatewayIndex])
 	if err != nil {
 		return gatewayResponse{err: err}
 	}
@@ -359,6 +388,12 @@ func (q Query) buildURL(gateway string) string {
 	}
 	if q.AllowUnknownFields {
 		parameters.Set("allow_unknown_fields", "true")
+	}
+	if q.Limit != 0 {
+		parameters.Set("limit", strconv.FormatInt(q.Limit, 10))
+	}
+	if q.explains {
+		parameters.Set("explain", "true")
 	}
 	parameters["where"] = q.Where
 	suffix := "/rows"

@@ -191,15 +191,24 @@ paths:
           schema: {type: array, maxItems: 16, items: {type: string}}
         - {name: fields, in: query, description: "Top-level fields, separated by commas.", schema: {type: string}}
         - {name: allow_unknown_fields, in: query, description: "Accept a field that no row of JSON Lines in the key range has, to resume an answer.", schema: {type: boolean, default: false}}
-        - name: Chunksched-End-Marker
+        - {name: limit, in: query, description: "End after this many rows, and the other rows of the last one's key.", schema: {type: integer, minimum: 1}}
+        - {name: explain, in: query, description: "Run the query, and answer with what that took instead of the rows.", schema: {type: boolean, default: false}}
+        - &progress
+          name: Chunksched-Progress
+          in: header
+          description: With true, every answer has an end marker, and markers between rows have next_key, below which all rows have been sent.
+          schema: {type: boolean}
+        - &endMarker
+          name: Chunksched-End-Marker
           in: header
           description: 'With true, an answer of unknown length repeats this header, and ends with the byte 0x1E and {"status":200}.'
           schema: {type: boolean}
-        - name: Chunksched-Keep-Alive
+        - &keepAlive
+          name: Chunksched-Keep-Alive
           in: header
           description: 'An answer with an end marker has the byte 0x1E and {"status":102} after each silence of this many milliseconds, or of 100 if that is more.'
           schema: {type: integer, minimum: 0}
-      responses:
+      responses: &rowsResponses
         "200":
           description: JSON Lines in key order, with equal keys as in the file.
           headers: &streamHeaders
@@ -209,7 +218,38 @@ paths:
             Chunksched-Worker: {$ref: "#/components/headers/Worker"}
           content:
             application/x-ndjson: {}
+            application/json:
+              schema: {$ref: "#/components/schemas/Explanation"}
         default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: postRows
+      summary: Stream rows, with the parameters of GET as a JSON object of up to 8 MiB
+      parameters:
+        - $ref: "#/components/parameters/Dataset"
+        - *progress
+        - *endMarker
+        - *keepAlive
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                fields: {type: array, minItems: 1, items: {type: string}}
+                where:
+                  description: Alternatives, each from a field to its values or its range. Up to 100,000 values in all.
+                  type: array
+                  minItems: 1
+                  maxItems: 256
+                  items:
+                    type: object
+                    maxProperties: 16
+                    additionalProperties:
+                      oneOf:
+                        - {type: array, items: {type: [string, number, boolean, "null"]}}
+                        - {type: object, minProperties: 1, additionalProperties: false, properties: {gte: {type: [string, number]}, lt: {type: [string, number]}}}
+      responses: *rowsResponses
   /v1/datasets/{dataset}/query:
     post:
       operationId: runQuery
@@ -342,7 +382,7 @@ components:
       required: [name, key_field, replicas, chunk_count, size, start, end, ranges]
       properties:
         name: {type: string}
-        key_field: {type: string}
+        key_field: {type: string, description: "FIELD, or FIELD,TABLE=FIELD,... if some tables have another one."}
         replicas: {type: integer, description: The replica floor.}
         chunk_count: {type: integer}
         size: {type: integer, format: int64, description: Bytes of the visible chunks.}
@@ -350,6 +390,23 @@ components:
         end: {type: [integer, "null"], format: int64}
         ranges: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/KeyRange"}}
         ranges_truncated: {type: boolean}
+        indexes: {type: object, description: The indexed fields of each table., additionalProperties: {type: array, items: {type: string}}}
+    Explanation:
+      type: object
+      required: [snapshot, row_count, size, index, pages, reasons]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Number"}
+        row_count: {type: integer, format: int64}
+        size: {type: integer, format: int64, description: Bytes of the rows.}
+        index: &pathUsage
+          type: object
+          required: [chunk_count, size, request_count]
+          properties:
+            chunk_count: {type: integer}
+            size: {type: integer, format: int64, description: Bytes read.}
+            request_count: {type: integer, format: int64}
+        pages: *pathUsage
+        reasons: {type: array, description: Some causes of reading pages., items: {type: string}}
     Schema:
       type: object
       properties:

@@ -65,6 +65,8 @@ func TestGatewayConformsToItsOpenAPIDocument(t *testing.T) {
 		{"GET", "/v1/datasets/chain", "", "", 200},
 		{"GET", "/v1/datasets/empty", "", "", 200},
 		{"GET", "/v1/datasets/chain/rows?table=logs&where=key:1,2&where=revision:0&fields=key", "", "", 200},
+		{"GET", "/v1/datasets/chain/rows?table=logs&where=key:1&limit=1&explain=true", "", "", 200},
+		{"POST", "/v1/datasets/chain/rows", "Content-Type: application/json", `{"table":"logs","where":[{"key":[1]},{"key":{"gte":8}}]}`, 200},
 		{"GET", "/v1/datasets/chain/rows?table=logs&fields=other", "", "", 400},
 		{"GET", events + "/changes?wait=1ms&since=" + fmt.Sprint(firstSnapshot), "", "", 200},
 		{"GET", "/v1/datasets/chain/chunks", "", "", 200},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -29,8 +30,10 @@ The command needs no cluster.`,
 	asJSON := addJSONFlag(command)
 	outputPath := command.Flags().StringP("output", "o", "", "write the patch to the file `PATCH`")
 	markRequired(command, "output")
+	indexes := addIndexFlag(command, "pack directories with the dataset's index `TABLE:FIELD,...`; repeatable")
+	keyField := command.Flags().String("key-field", rows.DefaultKeyField, "the dataset's key `FIELD`, for --index")
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		chunk, err := writePatchFile(command, *outputPath, paths)
+		chunk, err := writePatchFile(command, *outputPath, paths, &pb.Dataset{KeyField: *keyField, Indexes: *indexes})
 		if err != nil {
 			return err
 		}
@@ -49,8 +52,8 @@ The command needs no cluster.`,
 }
 
 // writePatchFile takes the target from the last of inputPaths.
-func writePatchFile(command *cobra.Command, outputPath string, inputPaths []string) (*pb.ChunkSpec, error) {
-	inputs, err := openInputFiles(command.Context(), inputPaths, command.InOrStdin())
+func writePatchFile(command *cobra.Command, outputPath string, inputPaths []string, dataset *pb.Dataset) (*pb.ChunkSpec, error) {
+	inputs, err := openInputFiles(command.Context(), inputPaths, command.InOrStdin(), func() (*pb.Dataset, error) { return dataset, nil })
 	if err != nil {
 		return nil, err
 	}

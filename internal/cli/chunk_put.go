@@ -72,7 +72,8 @@ func (f *putFlags) putChunk(call invocation) error {
 	dataset, path := call.arguments[0], call.arguments[1]
 	var patch client.PatchResult
 	changes, err := f.submitChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
-		inputs, err := openInputFiles(ctx, append([]string{path}, f.basePaths...), call.InOrStdin())
+		getDataset := func() (*pb.Dataset, error) { return call.client.GetDataset(ctx, dataset) }
+		inputs, err := openInputFiles(ctx, append([]string{path}, f.basePaths...), call.InOrStdin(), getDataset)
 		if err != nil {
 			return nil, err
 		}

@@ -17,6 +17,8 @@ import (
 // errZeroReplicas is needed because the API reads zero as "not given".
 var errZeroReplicas = errors.New("--replicas is 0: expected at least 1")
 
+const indexUsage = "index `TABLE:FIELD,...` in new chunks; repeatable"
+
 func newDatasetCommand() *cobra.Command {
 	return newParentCommand("dataset", "Create, list, change and delete datasets",
 		newDatasetCreateCommand(), newDatasetListCommand(), newDatasetSetCommand(), newDatasetDeleteCommand())
@@ -31,13 +33,14 @@ func newDatasetCreateCommand() *cobra.Command {
 		Args:    requireArguments("NAME"),
 	}
 	replicas := command.Flags().Uint32("replicas", 3, "replica floor: `N` confirmed copies before a chunk becomes visible")
-	keyField := command.Flags().String("key-field", rows.DefaultKeyField, "JSON `FIELD` or Parquet column that holds the key")
+	keyField := command.Flags().String("key-field", rows.DefaultKeyField, "JSON `FIELD` or Parquet column that holds the key; FIELD,TABLE=FIELD gives a table another one")
+	indexes := addIndexFlag(command, indexUsage)
 	format := addDatasetFormatFlag(command)
 	return bindClientCommand(command, func(call invocation) error {
 		if *replicas == 0 {
 			return errZeroReplicas
 		}
-		dataset, err := call.client.CreateDataset(call.Context(), &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, KeyField: *keyField, Format: *format})
+		dataset, err := call.client.CreateDataset(call.Context(), &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, KeyField: *keyField, Format: *format, Indexes: *indexes})
 		if err != nil {
 			return err
 		}
@@ -47,15 +50,16 @@ func newDatasetCreateCommand() *cobra.Command {
 
 func newDatasetSetCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "set NAME [--replicas N] [--format FORMAT] [--parts=true|false]",
-		Short:   "Change the replica floor or the format of a dataset, or its use of parts",
-		Example: "  chunksched dataset set blocks --replicas 4",
+		Use:     "set NAME [--replicas N] [--format FORMAT] [--parts=true|false] [--index TABLE:FIELD,...]",
+		Short:   "Change the replica floor, the format or the indexes of a dataset, or its use of parts",
+		Example: "  chunksched dataset set blocks --replicas 4\n  chunksched dataset set chain --index logs:address,topic1 --index transactions:hash",
 		Args:    requireArguments("NAME"),
 	}
 	replicas := command.Flags().Uint32("replicas", 0, "new replica floor `N`")
 	chunkFormat := addDatasetFormatFlag(command)
 	parts := command.Flags().Bool("parts", false, "serve large new chunks in parts until their whole copies exist. If never set, it is on unless most workers have an engine")
-	command.MarkFlagsOneRequired("replicas", "format", "parts")
+	indexes := addIndexFlag(command, indexUsage+". It replaces the indexes of that table, and TABLE: removes them")
+	command.MarkFlagsOneRequired("replicas", "format", "parts", "index")
 	return bindClientCommand(command, func(call invocation) error {
 		if call.Flags().Changed("replicas") && *replicas == 0 {
 			return errZeroReplicas
@@ -63,7 +67,7 @@ func newDatasetSetCommand() *cobra.Command {
 		if call.Flags().Changed("format") && *chunkFormat == format.Unspecified {
 			return errors.New("--format is auto, but a dataset's format cannot be unset: expected jsonl, parquet, zip or opaque")
 		}
-		update := &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, Format: *chunkFormat}
+		update := &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, Format: *chunkFormat, Indexes: *indexes}
 		if call.Flags().Changed("parts") {
 			update.Parts = parts
 		}
@@ -117,11 +121,14 @@ A dataset that was created again after a deletion needs --based-on, so that a re
 
 func printDataset(call invocation, dataset *pb.Dataset) error {
 	return call.print(convertMessage(dataset), func(output table) {
-		var partsText string
+		var optionsText string
 		if dataset.Parts != nil {
-			partsText = fmt.Sprintf(", parts=%t", dataset.GetParts())
+			optionsText = fmt.Sprintf(", parts=%t", dataset.GetParts())
 		}
-		output.addLine("dataset %s: replica floor %d, key field %q%s", dataset.Name, dataset.Replicas, dataset.KeyField, partsText)
+		if indexes := indexFlag(dataset.Indexes); len(indexes) > 0 {
+			optionsText += ", indexes " + indexes.String()
+		}
+		output.addLine("dataset %s: replica floor %d, key field %q%s", dataset.Name, dataset.Replicas, dataset.KeyField, optionsText)
 	})
 }
 

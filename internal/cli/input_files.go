@@ -7,9 +7,11 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/base/tempfile"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // standardInputPath is the file argument that selects standard input.
@@ -21,7 +23,9 @@ type inputFiles struct {
 	contents []client.File
 }
 
-func openInputFiles(ctx context.Context, paths []string, standardInput io.Reader) (inputs inputFiles, err error) {
+// openInputFiles calls getDataset for the indexes of the first directory.
+func openInputFiles(ctx context.Context, paths []string, standardInput io.Reader, getDataset func() (*pb.Dataset, error)) (inputs inputFiles, err error) {
+	getDataset = sync.OnceValues(getDataset)
 	first := slices.Index(paths, standardInputPath)
 	if slices.Contains(paths[first+1:], standardInputPath) {
 		return inputFiles{}, errors.New("only one file can be standard input (-)")
@@ -29,7 +33,7 @@ func openInputFiles(ctx context.Context, paths []string, standardInput io.Reader
 	for _, path := range paths {
 		var size int64
 		file, err := readUntilCancelled(ctx, path, func(path string) (file *os.File, err error) {
-			file, size, err = openSeekable(path, standardInput)
+			file, size, err = openSeekable(ctx, path, standardInput, getDataset)
 			return file, err
 		})
 		if err != nil {
@@ -56,7 +60,7 @@ func (i inputFiles) containsFile(other os.FileInfo) bool {
 }
 
 // openSeekable opens a file. It first copies a pipe, or packs the tables of a directory, to a temporary file.
-func openSeekable(path string, standardInput io.Reader) (*os.File, int64, error) {
+func openSeekable(ctx context.Context, path string, standardInput io.Reader, getDataset func() (*pb.Dataset, error)) (*os.File, int64, error) {
 	if path == standardInputPath {
 		return tempfile.CreateFrom(standardInput)
 	}
@@ -75,7 +79,11 @@ func openSeekable(path string, standardInput io.Reader) (*os.File, int64, error)
 	if !info.IsDir() {
 		return tempfile.CreateFrom(file)
 	}
-	packed, size, err := client.PackTables(os.DirFS(path))
+	dataset, err := getDataset()
+	if err != nil {
+		return nil, 0, err
+	}
+	packed, size, err := client.PackTables(os.DirFS(path), client.WithIndexes(ctx, dataset))
 	if err != nil {
 		return nil, 0, fmt.Errorf("%s: %w", path, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/chunk/scan"
 )
@@ -28,7 +29,7 @@ func newQueryCommand() *cobra.Command {
 		Long: `Print the rows with keys in [A, B) as JSON Lines, from one snapshot. The bounds
 default to those of the dataset. If the answer is incomplete, the exit status is 1 and
 the last line is not valid JSON. With --json, print one object with the fields
-snapshot, stale and rows.`,
+snapshot, stale and rows, and with --limit also next_key.`,
 		Example: `  chunksched query blocks --from 7000 --to 7010
   chunksched query chain --table logs --where address:0x1f98,0xa0b8 --fields block_number,data
   chunksched query blocks --from 0 --to 100 --gateway https://gateway.example.org`,
@@ -44,8 +45,10 @@ snapshot, stale and rows.`,
 	addParsedFlag(command.Flags(), &query.Snapshot, parseID, "snapshot", "", "read exactly snapshot `N`, within the retention")
 	command.MarkFlagsMutuallyExclusive("snapshot", "min-snapshot")
 	command.Flags().StringVar(&query.Table, "table", "", "`NAME` of a table, for chunks in the format zip")
-	command.Flags().StringArrayVar(&query.Where, "where", nil, "select rows by `FIELD:VALUE[,VALUE...]`; all of several conditions must hold")
+	command.Flags().StringArrayVar(&query.Where, "where", nil, "select rows by `FIELD:VALUE[,VALUE...]`, where FIELD[N] is an element of a list; all of several conditions must hold")
 	command.Flags().BoolVar(&query.AllowUnknownFields, "allow-unknown-fields", false, "accept a field that no row of JSON Lines in the range has, to resume an answer")
+	command.Flags().Int64Var(&query.Limit, "limit", 0, "print only the first `N` rows, and the other rows of the last one's key")
+	explains := command.Flags().Bool("explain", false, "run the query, and print the chunks, bytes and round trips of each path instead of the rows")
 	fieldLists := command.Flags().StringArray("fields", nil, "print only the fields `NAME[,NAME...]`; repeatable")
 	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -56,6 +59,9 @@ snapshot, stale and rows.`,
 		}
 		if err := checkKeyFlags(query.From, query.To); err != nil {
 			return err
+		}
+		if command.Flags().Changed("limit") && query.Limit < 1 {
+			return fmt.Errorf("--limit is %d: expected a positive number of rows", query.Limit)
 		}
 		if len(*fieldLists) > 0 {
 			fields, err := scan.ParseFields(strings.Join(*fieldLists, ","))
@@ -69,6 +75,9 @@ snapshot, stale and rows.`,
 			return err
 		}
 		defer gatewayClient.Close()
+		if *explains {
+			return explainQuery(command, gatewayClient, query, *asJSON)
+		}
 		answer, err := gatewayClient.QueryRows(command.Context(), query)
 		if err != nil {
 			return err
@@ -77,9 +86,31 @@ snapshot, stale and rows.`,
 		if answer.Stale {
 			command.PrintErrf("warning: the gateway is out of contact with the schedulers, and snapshot %d may be out of date\n", answer.Snapshot)
 		}
-		return writeAnswer(command.OutOrStdout(), answer, *asJSON)
+		if err := writeAnswer(command.OutOrStdout(), answer, *asJSON); err != nil {
+			return err
+		}
+		if nextKey, isKnown := answer.NextKey(); isKnown && !*asJSON {
+			command.PrintErrf("later rows, if any: --from %d --snapshot %d\n", nextKey, answer.Snapshot)
+		}
+		return nil
 	}
 	return command
+}
+
+func explainQuery(command *cobra.Command, gatewayClient *client.Client, query client.Query, asJSON bool) error {
+	explanation, err := gatewayClient.ExplainQuery(command.Context(), query)
+	if err != nil {
+		return err
+	}
+	return printResult(command.OutOrStdout(), asJSON, explanation, func(output table) {
+		output.addLine("%s, %s, in snapshot %d", formatCount(int(explanation.RowCount), "row"), units.FormatSize(explanation.Size), explanation.Snapshot)
+		output.addRow("PATH", "CHUNKS", "BYTES", "ROUND TRIPS")
+		output.addRow("index", explanation.Index.ChunkCount, units.FormatSize(explanation.Index.Size), explanation.Index.RequestCount)
+		output.addRow("pages", explanation.Pages.ChunkCount, units.FormatSize(explanation.Pages.Size), explanation.Pages.RequestCount)
+		for _, reason := range explanation.Reasons {
+			output.addLine("pages were read because %s", reason)
+		}
+	})
 }
 
 // newGatewayClient needs no configuration file if gateways are given.
@@ -123,9 +154,11 @@ func writeAnswer(destination io.Writer, answer *client.Answer, asJSON bool) erro
 	if asJSON {
 		fmt.Fprintln(output)
 	}
-	switch {
+	switch nextKey, hasNextKey := answer.NextKey(); {
 	case scanner.Err() != nil:
 		fmt.Fprint(output, incompleteLine)
+	case asJSON && hasNextKey:
+		fmt.Fprintf(output, "], \"next_key\": %d}\n", nextKey)
 	case asJSON:
 		fmt.Fprintln(output, "]}")
 	}

@@ -12,7 +12,7 @@ var exposedHeaders = []string{strings.Join([]string{
 
 // allowCrossOrigin lets the web pages of allowedOrigin read every answer, and answers their
 // preflight requests. The headers do not depend on the request, so a cache needs no Vary.
-func allowCrossOrigin(allowedOrigin, method string, next http.Handler) http.Handler {
+func allowCrossOrigin(allowedOrigin string, methods []string, next http.Handler) http.Handler {
 	if allowedOrigin == "" {
 		return next
 	}
@@ -25,8 +25,9 @@ func allowCrossOrigin(allowedOrigin, method string, next http.Handler) http.Hand
 			next.ServeHTTP(writer, request)
 			return
 		}
-		header.Set("Access-Control-Allow-Methods", listAllowedMethods(method))
-		header.Set("Access-Control-Allow-Headers", "Accept, Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, If-Range, Range, "+endMarkerHeader)
+		header.Set("Access-Control-Allow-Methods", listAllowedMethods(methods))
+		header.Set("Access-Control-Allow-Headers", "Accept, Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, If-Range, Range, "+
+			strings.Join([]string{endMarkerHeader, keepAliveHeader, progressHeader}, ", "))
 		header.Set("Access-Control-Max-Age", "86400")
 		writer.WriteHeader(http.StatusNoContent)
 	})

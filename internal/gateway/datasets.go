@@ -24,6 +24,8 @@ type datasetEntry struct {
 	End             *int64     `json:"end"`
 	Ranges          []keyRange `json:"ranges"`
 	RangesTruncated bool       `json:"ranges_truncated,omitempty"`
+	// Indexes has the indexed fields by table.
+	Indexes map[string][]string `json:"indexes,omitempty"`
 }
 
 func serveDatasets(e *exchange) error {
@@ -46,7 +48,10 @@ func serveDatasets(e *exchange) error {
 func newDatasetEntry(dataset *router.Dataset) datasetEntry {
 	entry := datasetEntry{
 		Name: dataset.Name, KeyField: dataset.KeyField, Replicas: dataset.Replicas,
-		ChunkCount: dataset.ChunkCount(), Size: dataset.Size(), Ranges: []keyRange{},
+		ChunkCount: dataset.ChunkCount(), Size: dataset.Size(), Ranges: []keyRange{}, Indexes: map[string][]string{},
+	}
+	for _, declared := range dataset.Indexes {
+		entry.Indexes[declared.GetTable()] = declared.GetFields()
 	}
 	if start, end, ok := dataset.Bounds(); ok {
 		entry.Start, entry.End = &start, &end

@@ -33,7 +33,7 @@ func serveEngineQuery(e *exchange) error {
 	e.writer.Header().Set("X-Content-Type-Options", "nosniff")
 	e.writer.Header().Set("Content-Security-Policy", "sandbox")
 	e.writer.Header()[provenHeader] = falseValue
-	readBody := sync.OnceValues(e.readBody)
+	readBody := sync.OnceValues(func() ([]byte, error) { return e.readBody(e.server.config.MaxQueryBodySize) })
 	return e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) (err error) {
 		// Admission comes first, so that it bounds the memory of the bodies.
 		if err := e.admitRead(admission.ClassSmall, e.findFirstVersion(dataset, keys)); err != nil {
@@ -54,14 +54,13 @@ func serveEngineQuery(e *exchange) error {
 	})
 }
 
-func (e *exchange) readBody() ([]byte, error) {
-	limit := e.server.config.MaxQueryBodySize
+func (e *exchange) readBody(limit int64) ([]byte, error) {
 	if e.request.ContentLength > limit {
 		return nil, newProblem(codeBodyTooLarge, "the body has %d bytes, above the limit of %d", e.request.ContentLength, limit)
 	}
 	controller := http.NewResponseController(e.writer)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))
-	body := bodyBuffer{exchange: e}
+	body := bodyBuffer{exchange: e, limit: int(limit)}
 	_, err := io.CopyBuffer(&body, http.MaxBytesReader(e.writer, e.request.Body, limit), make([]byte, bodyReadSize))
 	if refusal, isRefused := errors.AsType[*problem](err); isRefused {
 		return nil, refusal
@@ -80,12 +79,13 @@ func (e *exchange) readBody() ([]byte, error) {
 // bodyBuffer reserves memory as the bytes of a body arrive.
 type bodyBuffer struct {
 	exchange *exchange
+	limit    int
 	data     []byte
 }
 
 func (b *bodyBuffer) Write(data []byte) (int, error) {
 	if size := len(b.data) + len(data); size > cap(b.data) {
-		size = max(size, min(2*cap(b.data), int(b.exchange.server.config.MaxQueryBodySize)))
+		size = max(size, min(2*cap(b.data), b.limit))
 		if err := b.exchange.ResizeBuffer(cap(b.data), size); err != nil {
 			return 0, err
 		}

@@ -15,6 +15,8 @@ type metrics struct {
 	durations         *prometheus.HistogramVec
 	sentBytes         *prometheus.CounterVec
 	abandonedRequests prometheus.Counter
+	indexScans        prometheus.Counter
+	ignoredIndexes    prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, queryCount, followerCount *atomic.Int64, gate *admission.Gate) *metrics {
@@ -31,6 +33,12 @@ func newMetrics(registry prometheus.Registerer, queryCount, followerCount *atomi
 		}, []string{"endpoint", "code"}),
 		abandonedRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "chunksched_gateway_abandoned_requests_total", Help: "API requests whose client left before the first byte, without those that wait for a change.",
+		}),
+		indexScans: factory.NewCounter(prometheus.CounterOpts{
+			Name: "chunksched_gateway_index_scans_total", Help: "Verified answers that workers have computed from an index.",
+		}),
+		ignoredIndexes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "chunksched_gateway_ignored_indexes_total", Help: "Scans that read pages because the holders declined the index.",
 		}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "chunksched_gateway_request_duration_seconds", Help: "Time until the last byte of an API request.",

@@ -21,6 +21,7 @@ const (
 	tableParameter              = "table"
 	whereParameter              = "where"
 	fieldsParameter             = "fields"
+	explainParameter            = "explain"
 	waitParameter               = "wait"
 	cursorParameter             = "cursor"
 	limitParameter              = "limit"
@@ -30,6 +31,11 @@ const (
 
 // commonParameters apply to every endpoint.
 var commonParameters = []string{minSnapshotParameter, allowStaleParameter}
+
+var rowsParameters = []string{
+	whereParameter, fieldsParameter, allowUnknownFieldsParameter, limitParameter, explainParameter,
+	snapshotParameter, tableParameter, fromParameter, toParameter, allowGapsParameter,
+}
 
 type keyRange = snapshot.KeyRange
 
@@ -41,12 +47,20 @@ func (e *exchange) parseParameters(accepted []string) (err error) {
 	}
 	for name, values := range e.parameters {
 		if !slices.Contains(commonParameters, name) && !slices.Contains(accepted, name) {
-			return newProblem(codeInvalidParameter, "unknown parameter %q: expected %s", name, strings.Join(slices.Concat(accepted, commonParameters), ", "))
+			return newUnknownParameterProblem(name, accepted)
 		}
 		if len(values) > 1 && name != whereParameter {
 			return newProblem(codeInvalidParameter, "parameter %s has the values %q: expected one", name, values)
 		}
 	}
+	return e.parseCommonParameters()
+}
+
+func newUnknownParameterProblem(name string, accepted []string) error {
+	return newProblem(codeInvalidParameter, "unknown parameter %.200q: expected %s", name, strings.Join(slices.Concat(accepted, commonParameters), ", "))
+}
+
+func (e *exchange) parseCommonParameters() (err error) {
 	e.allowStale, err = e.parseBoolean(allowStaleParameter, e.server.config.ServeStale)
 	if err == nil && e.parameters.Has(minSnapshotParameter) {
 		e.minSnapshot, err = parseNumber(minSnapshotParameter, e.parameters.Get(minSnapshotParameter))

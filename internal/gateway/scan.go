@@ -29,17 +29,21 @@ var (
 // repeatableCodes are the failures that a resumed scan would meet again.
 var repeatableCodes = []code{codeUnknownField, codeWrongType, codeUnknownTable, codeUnsupportedData, codeScanLimit}
 
-func (e *exchange) needsScan() bool {
-	return e.parameters.Has(whereParameter) || e.parameters.Has(fieldsParameter) || e.parameters.Has(tableParameter)
+func (q *rowsQuery) needsScan() bool {
+	return slices.ContainsFunc([]string{whereParameter, fieldsParameter, tableParameter, limitParameter}, q.parameters.Has) ||
+		q.body.where != nil || q.body.fields != nil || q.reportsProgress || q.explanation != nil
 }
 
-func (e *exchange) parseFilter() (filter scan.Filter, err error) {
-	filter.Conditions, err = scan.ParseConditions(e.parameters[whereParameter])
-	if err == nil && e.parameters.Has(fieldsParameter) {
-		filter.Fields, err = scan.ParseFields(e.parameters.Get(fieldsParameter))
+func (q *rowsQuery) parseFilter() (filter scan.Filter, err error) {
+	filter.Conditions, err = scan.ParseConditions(q.parameters[whereParameter])
+	if err == nil && q.parameters.Has(fieldsParameter) {
+		filter.Fields, err = scan.ParseFields(q.parameters.Get(fieldsParameter))
 	}
 	if err == nil {
-		filter.AllowsUnknownFields, err = e.parseBoolean(allowUnknownFieldsParameter, false)
+		err = q.body.parseFilter(&filter)
+	}
+	if err == nil {
+		filter.AllowsUnknownFields, err = q.parseBoolean(allowUnknownFieldsParameter, false)
 	}
 	return filter, err
 }
@@ -58,23 +62,25 @@ func (e *exchange) checkScanFormat(chunk *router.Chunk) error {
 	return router.CheckRoot(chunk)
 }
 
-func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
-	filterSize := scan.EstimateFilterMemory(slices.Concat(e.parameters[whereParameter], e.parameters[fieldsParameter])...)
+func (q *rowsQuery) scanRows(dataset *router.Dataset, keys keyRange) error {
+	e := q.exchange
+	filterSize := scan.EstimateFilterMemory(slices.Concat(e.parameters[whereParameter], e.parameters[fieldsParameter])...) + q.body.estimateMemory()
 	queuedAt := time.Now()
 	if err := e.reserveQueuedBuffer(filterSize); err != nil {
 		return err
 	}
 	defer e.TryResizeBuffer(filterSize, 0)
-	filter, err := e.parseFilter()
+	filter, err := q.parseFilter()
 	if err != nil {
 		return err
 	}
 	var estimatedSize int64
+	chunkCount := 0
 	for chunk := range e.listChunks(dataset, keys) {
 		if err := e.checkScanFormat(chunk); err != nil {
 			return err
 		}
-		estimatedSize += estimateRowsSize(chunk, keys)
+		estimatedSize, chunkCount = estimatedSize+estimateRowsSize(chunk, keys), chunkCount+1
 	}
 	e.describeRows()
 	if e.request.Method == http.MethodHead {
@@ -90,22 +96,48 @@ func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
 		runtimetuner.RequestParallelism()
 	}
 	keyField, _ := dataset.FindKeyField(e.getSnapshotNumber()) // findDataset has checked it.
-	stream := rowStream{exchange: e}
-	err = scan.Run(e.request.Context(), scan.Request{
+	keyField = format.Table{Name: e.parameters.Get(tableParameter)}.GetKeyField(keyField)
+	if q.explanation != nil {
+		q.explanation = &explanation{Snapshot: e.getSnapshotNumber(), Reasons: []string{}}
+	}
+	scanner, err := q.newIndexScanner(dataset, filter, keyField, chunkCount)
+	if err != nil {
+		q.explanation.recordReason(err)
+	}
+	request := scan.Request{
 		Resources: scan.Resources{
 			Processors: e.server.scanProcessors, Budget: &e.server.memory, MaxCPUTime: e.server.config.MaxScanTime, Client: netip.Addr(e.client).String(),
 			RequiredScopes: listScopes(scanScope, e.client), ReadAheadScopes: listScopes(scanReadAheadScope, e.client),
 		},
-		Filter: filter, From: keys.Start, To: keys.End, KeyField: keyField, QueuedTime: time.Since(queuedAt), Write: stream.sendRows,
+		Filter: filter, From: keys.Start, To: keys.End, KeyField: keyField, QueuedTime: time.Since(queuedAt), Limit: q.limit,
 		Chunks: func(yield func(scan.Chunk) bool) {
 			for chunk := range e.listChunks(dataset, keys) {
-				open := func(ctx context.Context) (scan.Source, error) { return e.openScanSource(ctx, chunk) }
-				if !yield(scan.Chunk{Start: chunk.Start, End: chunk.End, Open: open}) {
+				input := scan.Chunk{Start: chunk.Start, End: chunk.End, Open: func(ctx context.Context) (scan.Source, error) {
+					source, err := e.openScanSource(ctx, chunk)
+					if err == nil {
+						source = q.explanation.countReads(chunk, source)
+					}
+					return source, err
+				}}
+				if scanner != nil {
+					input.ScanIndex = q.bindIndexScan(scanner, chunk)
+				}
+				if !yield(input) {
 					return
 				}
 			}
 		},
-	})
+	}
+	if scanner != nil {
+		request.IndexedChunkCount = chunkCount
+	}
+	q.setOutput(&request)
+	if err = scan.Run(e.request.Context(), request); err == nil && q.explanation != nil {
+		if scanner != nil {
+			q.explanation.Index.RequestCount, q.explanation.Index.Size = scanner.GetTraffic()
+		}
+		return e.writeJSON(q.explanation)
+	}
 	if err != nil && e.headerSent {
 		if failure := convertError(err); slices.Contains(repeatableCodes, failure.Code) {
 			// Without a line feed, the answer still ends inside a row.
@@ -115,6 +147,26 @@ func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
 		}
 	}
 	return err
+}
+
+// setOutput sets the members of request that receive the answer.
+func (q *rowsQuery) setOutput(request *scan.Request) {
+	stream := &rowStream{exchange: q.exchange}
+	switch {
+	case q.explanation != nil:
+		request.Write = q.explanation.countRows
+	case !q.reportsProgress:
+		request.Write = stream.sendRows
+	default:
+		// The end marker shows an abort, so no byte is withheld, and a marker with next_key follows a whole row.
+		request.Write = func(rows []byte, _ bool) error { return stream.sendBytes(rows) }
+		if q.nextKey = nil; request.From < request.To {
+			q.nextKey = new(int64)
+		}
+		if request.NextKey, request.ProgressInterval = q.nextKey, q.keepAlive.interval; request.ProgressInterval > 0 {
+			request.ReportProgress = func(nextKey int64) error { return q.sendBody(nil, formatMarker(http.StatusProcessing, nextKey)) }
+		}
+	}
 }
 
 // openScanSource is safe for concurrent use. Every byte of the source is proven.

@@ -38,7 +38,8 @@ func listEndpoints() []endpoint {
 		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}/{sha256}", nil, serveVersion},
 		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}/{sha256}/{file}", nil, serveVersion},
 		{"changes", http.MethodGet, dataset + "/changes", []string{sinceParameter, cursorParameter, waitParameter}, serveChanges},
-		{"rows", http.MethodGet, dataset + "/rows", append([]string{whereParameter, fieldsParameter, allowUnknownFieldsParameter}, selection...), serveRows},
+		{"rows", http.MethodGet, dataset + "/rows", rowsParameters, serveRows},
+		{"rows", http.MethodPost, dataset + "/rows", rowsParameters, serveRows},
 		{"query", http.MethodPost, dataset + "/query", append([]string{requireAgreementParameter}, keyRange...), serveEngineQuery},
 	}
 }
@@ -63,14 +64,15 @@ type server struct {
 	// drainCount is the part of queryCount that started before isDraining was set.
 	drainCount atomic.Int64
 	// failureLog keeps an outage from logging every query.
-	failureLog rate.Sometimes
-	proxyLog   rate.Sometimes
+	failureLog      rate.Sometimes
+	proxyLog        rate.Sometimes
+	ignoredIndexLog rate.Sometimes
 }
 
 func newServer(config Config, chunkRouter *router.Router, gate *admission.Gate, registry prometheus.Registerer) *server {
 	s := &server{config: config, router: chunkRouter, gate: gate, directories: newDirectoryCache(), verifiedTables: newVerifiedTableSet(), failureLog: rate.Sometimes{Interval: time.Second}}
 	s.schemas, s.followers, s.scanProcessors = newSchemaCache(), newFollowers(chunkRouter), scan.NewProcessors(runtime.GOMAXPROCS(0))
-	s.proxyLog.Interval = time.Minute
+	s.proxyLog.Interval, s.ignoredIndexLog.Interval = time.Minute, time.Minute
 	s.querySlots = httpserver.NewClientLimit(config.MaxConcurrentQueries)
 	s.metrics = newMetrics(registry, &s.queryCount, &s.followers.count, gate)
 	return s
@@ -80,10 +82,16 @@ func (s *server) buildHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux := http.NewServeMux()
 	monitoring.Mount(mux)
 	var patterns []string
+	methodsByPattern := map[string][]string{}
 	for _, route := range listEndpoints() {
-		mux.Handle(route.method+" "+route.pattern, allowCrossOrigin(s.config.CORSOrigin, route.method, s.newEndpointHandler(route)))
-		mux.Handle(route.pattern, allowCrossOrigin(s.config.CORSOrigin, route.method, newMethodRefusal(route.method)))
-		patterns = append(patterns, route.pattern)
+		mux.Handle(route.method+" "+route.pattern, allowCrossOrigin(s.config.CORSOrigin, nil, s.newEndpointHandler(route)))
+		if methodsByPattern[route.pattern] == nil {
+			patterns = append(patterns, route.pattern)
+		}
+		methodsByPattern[route.pattern] = append(methodsByPattern[route.pattern], route.method)
+	}
+	for pattern, methods := range methodsByPattern {
+		mux.Handle(pattern, allowCrossOrigin(s.config.CORSOrigin, methods, newMethodRefusal(methods...)))
 	}
 	mux.Handle("/healthz", newMethodRefusal(http.MethodGet))
 	mux.Handle("/readyz", newMethodRefusal(http.MethodGet))
@@ -100,15 +108,12 @@ func (s *server) buildHandler(monitoring httpserver.Monitoring) http.Handler {
 	return s.limitRequests(mux)
 }
 
-func listAllowedMethods(method string) string {
-	if method == http.MethodGet {
-		return method + ", " + http.MethodHead
-	}
-	return method
+func listAllowedMethods(methods []string) string {
+	return strings.Replace(strings.Join(methods, ", "), http.MethodGet, http.MethodGet+", "+http.MethodHead, 1)
 }
 
-func newMethodRefusal(method string) http.HandlerFunc {
-	allowed := listAllowedMethods(method)
+func newMethodRefusal(methods ...string) http.HandlerFunc {
+	allowed := listAllowedMethods(methods)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Allow", allowed)
 		newProblem(codeMethodNotAllowed, "method %s is not allowed: expected %s", request.Method, allowed).write(writer)

@@ -212,7 +212,7 @@ func checkZipContents(file *io.SectionReader, chunk *pb.ChunkSpec, keyField stri
 		if table.Format != Parquet {
 			continue
 		}
-		if err := checkParquetContents(table.Open(file), chunk, keyField); err != nil {
+		if err := checkParquetContents(table.Open(file), chunk, table.GetKeyField(keyField)); err != nil {
 			return table.annotateError(err)
 		}
 	}

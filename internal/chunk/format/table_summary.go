@@ -46,9 +46,9 @@ func ValidateKeys(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string, 
 		spec := &pb.ChunkSpec{Start: chunk.GetStart(), End: chunk.GetEnd(), Size: table.Size, Format: table.Format}
 		summary := ParquetSummary{HasRows: table.Size > 0}
 		if table.Format == Parquet {
-			summary, err = ValidateParquet(table.Open(file), spec, keyField)
+			summary, err = ValidateParquet(table.Open(file), spec, table.GetKeyField(keyField))
 		} else if readsJSONTables {
-			summary.RowCount, err = validateTable(table.Open(file), spec, keyField)
+			summary.RowCount, err = validateTable(table.Open(file), spec, table.GetKeyField(keyField))
 			summary.HasRows = summary.RowCount > 0
 		}
 		if err != nil {

@@ -233,7 +233,7 @@ func validateTables(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string
 	}
 	for _, table := range tables {
 		spec := &pb.ChunkSpec{Start: chunk.GetStart(), End: chunk.GetEnd(), Size: table.Size, Format: table.Format}
-		rowCount, err := validateTable(table.Open(file), spec, keyField)
+		rowCount, err := validateTable(table.Open(file), spec, table.GetKeyField(keyField))
 		if err != nil {
 			return nil, table.annotateError(err)
 		}

@@ -68,7 +68,7 @@ func buildIndex(ctx context.Context, table format.Table, file *io.SectionReader,
 		return nil, err
 	}
 	source := scan.Source{File: file, IsParquet: table.Format == format.Parquet}
-	return scan.BuildIndex(ctx, source, table.Checksum, cmp.Or(keyField, rows.DefaultKeyField), fields)
+	return scan.BuildIndex(ctx, source, table.Checksum, table.GetKeyField(cmp.Or(keyField, rows.DefaultKeyField)), fields)
 }
 
 // FindIndexes returns nil for a table that has none.

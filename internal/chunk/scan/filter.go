@@ -107,9 +107,14 @@ func EstimateFilterMemory(texts ...string) (size int) {
 	for _, text := range texts {
 		// Each name of a path has a map of its children.
 		itemCount := 2 + strings.Count(text, ",") + 3*min(strings.Count(text, "."), MaxPathLength)
-		size += itemCount*itemMemory + textCopyCount*len(text)
+		size += EstimateValueMemory(itemCount, len(text))
 	}
 	return size
+}
+
+// EstimateValueMemory is EstimateFilterMemory for names and values that have textSize bytes together.
+func EstimateValueMemory(itemCount, textSize int) int {
+	return itemCount*itemMemory + textCopyCount*textSize
 }
 
 // estimateResolvedMemory bounds the memory of the filter in the types of one Parquet file.

@@ -71,6 +71,14 @@ type Request struct {
 	QueuedTime time.Duration
 	// Write receives the answer in pieces of bounded size. isLast is set in the call that completes the answer, which may have none.
 	Write func(rows []byte, isLast bool) error
+	// Limit, if not zero, ends the answer after that many rows, and the other rows of the last one's key.
+	Limit int64
+	// ReportProgress, if not nil, is called about once in each ProgressInterval in which the scan has
+	// advanced. The answer so far then has exactly the selected rows below nextKey.
+	ReportProgress   func(nextKey int64) error
+	ProgressInterval time.Duration
+	// NextKey, if not nil, receives that key for the whole answer, before the last Write.
+	NextKey *int64
 }
 
 // scan makes one or more passes over the chunks of a request.
@@ -91,6 +99,7 @@ type scan struct {
 
 	// The fields below belong to the goroutine of Run.
 	merger     merger
+	progress   progress
 	output     []byte
 	hasWritten bool
 	// The answer so far ends with lastKeyCount rows of lastKey. The current pass has yet to repeat repeatedCount of those.
@@ -106,6 +115,7 @@ var errFieldsFound = errors.New("every field has occurred")
 func Run(ctx context.Context, request Request) error {
 	s := &scan{Request: &request, jsonFilter: newJSONFilter(request.Filter, request.KeyField), lastKey: request.From}
 	firstKey := request.From
+	s.progress.reportedKey, s.progress.reportedAt = firstKey, time.Now()
 	s.openSlots = semaphore.NewWeighted(maxPlanCount)
 	s.waitedTime.Store(int64(request.QueuedTime))
 	s.required.queue = s.Budget.GetQueue(s.getTotalScope())
@@ -122,9 +132,9 @@ func Run(ctx context.Context, request Request) error {
 			return err
 		}
 		if s.isSearching {
-			s.isSearching, s.lastKey, s.lastKeyCount = false, firstKey, 0
+			s.isSearching, s.lastKey, s.lastKeyCount, s.progress.rowCount = false, firstKey, 0, 0
 		}
-		s.From, s.repeatedCount = s.lastKey, s.lastKeyCount
+		s.From, s.repeatedCount, s.progress.isAtBoundary = s.lastKey, s.lastKeyCount, false
 	}
 }
 
@@ -148,6 +158,11 @@ func (s *scan) runPass(ctx context.Context) error {
 	for next := range steps {
 		if next.isChunkEnd {
 			next.job.releaseMemory()
+			if err == nil && s.ctx.Err() == nil {
+				if err = s.passBoundary(next.job.keys.end); err != nil {
+					cancel()
+				}
+			}
 			continue
 		}
 		close(next.job.isCurrent)
@@ -167,7 +182,10 @@ func (s *scan) runPass(ctx context.Context) error {
 	}
 	s.merger.account.releaseMemory()
 	cancel()
+	nextKey := s.To
 	switch {
+	case errors.Is(err, errLimitReached):
+		nextKey = s.lastKey + 1
 	case err != nil:
 		return err
 	case ctx.Err() != nil: // startJobs has omitted jobs.
@@ -175,6 +193,9 @@ func (s *scan) runPass(ctx context.Context) error {
 	}
 	if err := s.checkFields(); err != nil {
 		return err
+	}
+	if s.NextKey != nil {
+		*s.NextKey = nextKey
 	}
 	return s.Write(s.output, true)
 }
@@ -265,9 +286,7 @@ func (s *scan) consumeJob(current *job, ticks <-chan time.Time) (err error) {
 	for err == nil {
 		select {
 		case <-ticks:
-			if len(s.output) > 0 && s.jsonFilter.findUnknownField() == nil {
-				err = s.flushOutput()
-			}
+			err = s.handleTick()
 		case rows, isOpen := <-current.output:
 			if !isOpen {
 				return current.annotateError(current.err)
@@ -301,9 +320,13 @@ func (s *scan) writeRow(key int64, row []byte) error {
 		return nil
 	}
 	if key != s.lastKey {
+		if err := s.passBoundary(key); err != nil {
+			return err
+		}
 		s.lastKey, s.lastKeyCount = key, 0
 	}
 	s.lastKeyCount++
+	s.progress.rowCount, s.progress.isAtBoundary = s.progress.rowCount+1, false
 	// output has no reservation, so a long row passes through it in pieces.
 	for len(row) > 0 && !s.isSearching {
 		count := min(len(row), outputSize)

@@ -20,6 +20,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/frames"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Fault describes how a worker answers one read. The zero value is a correct answer.
@@ -41,6 +42,8 @@ type Fault struct {
 	Alter func(data []byte) []byte
 	// These omit rows at either end of a rows answer, whose proof remains valid.
 	DroppedFirstRows, DroppedLastRows int64
+	// AlterScan, if not nil, returns the answer to a scan. computeAnswer gives the honest one to any filter.
+	AlterScan func(filter *pb.ScanRequest, computeAnswer func(*pb.ScanRequest) *pb.ScanAnswer) *pb.ScanAnswer
 }
 
 // Worker implements package workerapi for the versions of the newest snapshot.
@@ -49,6 +52,8 @@ type Worker struct {
 	Name, Address string
 	// ReadCount counts the requests for versions.
 	ReadCount atomic.Int64
+	// ScanRequestCount counts the requests for scans, each of which may have several chunks.
+	ScanRequestCount atomic.Int64
 	// InventoryMutex delays the answers with the inventory while a test holds it.
 	InventoryMutex sync.Mutex
 	// IgnoresProbes leaves probes unanswered, as a paused process does.
@@ -64,6 +69,7 @@ func (c *Cluster) startWorker(name string) *Worker {
 	mux := http.NewServeMux()
 	mux.HandleFunc(workerapi.ProbePath, worker.serveProbe)
 	mux.HandleFunc(workerapi.InventoryPath, worker.serveInventory)
+	mux.HandleFunc(workerapi.ScanPath, worker.serveScans)
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}/{operation}", worker.serveRead)
 	worker.Address = pkitest.ServeConfigured(c.t, c.identities.Issue(pki.RoleWorker, name).ServerTLS(pki.RoleGateway), mux, func(server *http.Server) { frames.Register(server, nil) })
 	return worker

@@ -144,7 +144,7 @@ func (e *editor) putDataset(message *pb.Dataset) error {
 		e.datasetNames = append(e.datasetNames, name)
 	}
 	dataset.KeyField, dataset.formerKeyFields, dataset.Replicas = message.KeyField, message.FormerKeyFields, message.Replicas
-	dataset.Format, dataset.Deleted, dataset.CreatedAt = message.Format, message.Deleted, message.CreatedAt
+	dataset.Format, dataset.Deleted, dataset.CreatedAt, dataset.Indexes = message.Format, message.Deleted, message.CreatedAt, message.Indexes
 	e.entrySum.add(hashDataset(dataset.Dataset))
 	return nil
 }

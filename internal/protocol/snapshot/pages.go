@@ -3,6 +3,8 @@ package snapshot
 import (
 	"iter"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -73,12 +75,15 @@ func (s *Snapshot) iteratePages(isTransient bool, chunks iter.Seq[*Chunk]) iter.
 			for _, former := range dataset.formerKeyFields {
 				size += entryOverheadBytes + len(former.GetName())
 			}
+			for _, declared := range dataset.Indexes {
+				size += entryOverheadBytes + proto.Size(declared)
+			}
 			if !p.reserveEntry(size) {
 				return
 			}
 			p.page.Datasets = append(p.page.Datasets, &pb.Dataset{
 				Name: dataset.Name, Replicas: dataset.Replicas, KeyField: dataset.KeyField, Format: dataset.Format, Deleted: dataset.Deleted, CreatedAt: dataset.CreatedAt,
-				FormerKeyFields: dataset.formerKeyFields,
+				FormerKeyFields: dataset.formerKeyFields, Indexes: dataset.Indexes,
 			})
 		}
 		for worker := range s.Workers() {

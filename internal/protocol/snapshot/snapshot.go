@@ -99,6 +99,8 @@ type Dataset struct {
 	// CreatedAt is the snapshot of its creation, or zero if unknown. The versions of earlier
 	// snapshots belong to a deleted dataset of the same name, which may have had another KeyField.
 	CreatedAt uint64
+	// Indexes are those that publishers are asked to build. They must not be modified.
+	Indexes []*pb.TableIndexes
 
 	formerKeyFields []*pb.FormerKeyField
 	handle          unique.Handle[string]

@@ -15,6 +15,8 @@ const (
 	maxReplicas       = 16
 	defaultKeyField   = "key"
 	maxKeyFieldLength = 128
+	// maxKeyFieldsLength replaces it for a key field with exceptions.
+	maxKeyFieldsLength = 1024
 )
 
 // Dataset is a set of chunks with disjoint key ranges. One that is created again after its deletion is another Dataset.
@@ -33,6 +35,8 @@ type datasetRow struct {
 	format pb.ChunkFormat
 	// allowsParts is nil unless an administrator has set it.
 	allowsParts *bool
+	// indexes is a result of mergeIndexes.
+	indexes []*pb.TableIndexes
 	// createdAt and createdSequence are the snapshot and the record of its creation, or zero if unknown.
 	createdAt, createdSequence uint64
 
@@ -67,7 +71,7 @@ type pendingRange struct {
 
 // ToProto returns the dataset's definition.
 func (d Dataset) ToProto() *pb.Dataset {
-	return &pb.Dataset{Name: d.name, Replicas: uint32(d.replicas), KeyField: d.keyField, Format: d.format, Deleted: d.isDeleted, Parts: d.allowsParts}
+	return &pb.Dataset{Name: d.name, Replicas: uint32(d.replicas), KeyField: d.keyField, Format: d.format, Deleted: d.isDeleted, Parts: d.allowsParts, Indexes: d.indexes}
 }
 
 // IsDeleted reports whether the dataset's deletion is visible.
@@ -216,7 +220,7 @@ func (c *Catalog) addDataset(record *pb.CatalogDataset) Dataset {
 		id: record.GetId(), name: definition.GetName(), keyField: definition.GetKeyField(), replicas: int(definition.GetReplicas()), format: definition.GetFormat(),
 		createdAt: record.GetCreatedAt(), createdSequence: record.GetCreatedSequence(), hasExplicitFormat: record.GetExplicitFormat(),
 		isDeleted: definition.GetDeleted(), deletedBy: record.GetDeletedBy(), previousDeletion: record.GetPreviousDeletion(), lastChange: record.GetLastChange(),
-		allowsParts: definition.Parts, frozenHashGeneration: record.FrozenHashGeneration, writtenEnd: *cmp.Or(record.WrittenEnd, &allKeys.start),
+		allowsParts: definition.Parts, indexes: definition.GetIndexes(), frozenHashGeneration: record.FrozenHashGeneration, writtenEnd: *cmp.Or(record.WrittenEnd, &allKeys.start),
 	}}
 	c.datasets.Set(dataset.id, dataset)
 	c.updateDatasetDigest(dataset)

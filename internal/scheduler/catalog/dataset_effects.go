@@ -29,17 +29,30 @@ func (c *Catalog) ResolveCreateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	if err := nodeprotocol.ValidateDatasetName(definition.GetName()); err != nil {
 		return nil, Errorf(Invalid, "%v", err)
 	}
-	if len(definition.GetKeyField()) > maxKeyFieldLength {
-		return nil, Errorf(Invalid, "the key field has %d bytes, expected at most %d", len(definition.GetKeyField()), maxKeyFieldLength)
+	needsTables, err := format.CheckKeyField(definition.GetKeyField())
+	if err != nil {
+		return nil, Errorf(Invalid, "%v", err)
+	}
+	maxLength := maxKeyFieldLength
+	if needsTables {
+		if maxLength, definition.Format = maxKeyFieldsLength, cmp.Or(definition.GetFormat(), format.Zip); definition.GetFormat() != format.Zip {
+			return nil, Errorf(Invalid, "a key field that names tables needs the format zip, not %s", format.GetName(definition.GetFormat()))
+		}
+	}
+	if len(definition.GetKeyField()) > maxLength {
+		return nil, Errorf(Invalid, "the key field has %d bytes, expected at most %d", len(definition.GetKeyField()), maxLength)
+	}
+	if err := validateIndexes(nil, request.GetIndexes(), definition.GetFormat()); err != nil {
+		return nil, err
 	}
 	if err := validateReplicas(definition.GetReplicas()); err != nil {
 		return nil, err
 	}
-	definition.Parts = request.Parts
+	definition.Parts, definition.Indexes = request.Parts, mergeIndexes(nil, request.GetIndexes())
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_CreateDataset{CreateDataset: definition}}, nil
 }
 
-// ResolveUpdateDataset validates a new replica floor, format or choice of parts.
+// ResolveUpdateDataset validates a new replica floor, format, choice of parts or indexes.
 func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, error) {
 	dataset, err := c.RequireDataset(request.GetName())
 	if err != nil {
@@ -51,7 +64,10 @@ func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	if err := validateReplicas(request.GetReplicas()); err != nil {
 		return nil, err
 	}
-	update := &pb.Dataset{Name: dataset.name, Replicas: request.GetReplicas(), Format: request.GetFormat(), Parts: request.Parts}
+	if err := validateIndexes(dataset.indexes, request.GetIndexes(), cmp.Or(request.GetFormat(), dataset.format)); err != nil {
+		return nil, err
+	}
+	update := &pb.Dataset{Name: dataset.name, Replicas: request.GetReplicas(), Format: request.GetFormat(), Parts: request.Parts, Indexes: request.GetIndexes()}
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: update}}, nil
 }
 
@@ -116,6 +132,9 @@ func (d Dataset) repeatDefinition(definition *pb.Dataset) error {
 	if definition.Parts != nil && (d.allowsParts == nil || *d.allowsParts != definition.GetParts()) {
 		return Errorf(AlreadyExists, "dataset %q already exists, and does not have parts=%t: use `dataset set --parts`", d.name, definition.GetParts())
 	}
+	if !areIndexesEqual(mergeIndexes(d.indexes, definition.GetIndexes()), d.indexes) {
+		return Errorf(AlreadyExists, "dataset %q already exists, and has other indexes: use `dataset set --index`", d.name)
+	}
 	if chunkFormat := definition.GetFormat(); chunkFormat != formatUnknown {
 		if chunkFormat != d.format {
 			return Errorf(AlreadyExists, "dataset %q already exists, and does not have the format %s: use `dataset set --format`", d.name, format.GetName(chunkFormat))
@@ -134,6 +153,10 @@ func (c *Catalog) applyUpdateDataset(update *pb.Dataset) error {
 	c.setDatasetFormat(dataset, update.GetFormat())
 	dataset.allowsParts = cmp.Or(update.Parts, dataset.allowsParts)
 	c.updateDatasetDigest(dataset)
+	if indexes := mergeIndexes(dataset.indexes, update.GetIndexes()); !areIndexesEqual(indexes, dataset.indexes) {
+		dataset.indexes = indexes
+		c.reportDataset(dataset)
+	}
 	if replicas := int(update.GetReplicas()); replicas != 0 && replicas != dataset.replicas {
 		dataset.replicas = replicas
 		c.reportDataset(dataset)

@@ -673,6 +673,7 @@ type Dataset struct {
 	// Replica floor. Zero in a request selects the default, 3.
 	Replicas uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// JSON field that orders rows. Empty in a request selects "key". Immutable.
+	// FIELD,TABLE=FIELD,... gives some tables of ZIP chunks another one.
 	KeyField string `protobuf:"bytes,3,opt,name=key_field,json=keyField,proto3" json:"key_field,omitempty"`
 	// The format of an addition that names none. If unspecified, the first chunk sets it.
 	Format ChunkFormat `protobuf:"varint,4,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
@@ -687,8 +688,10 @@ type Dataset struct {
 	CreatedAt uint64 `protobuf:"varint,220,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// Likewise: the key fields of the deleted datasets of this name, the newest first.
 	FormerKeyFields []*FormerKeyField `protobuf:"bytes,291,rep,name=former_key_fields,json=formerKeyFields,proto3" json:"former_key_fields,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What publishers index in new chunks. An update replaces the indexes of the tables that it names.
+	Indexes       []*TableIndexes `protobuf:"bytes,292,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dataset) Reset() {
@@ -780,6 +783,13 @@ func (x *Dataset) GetCreatedAt() uint64 {
 func (x *Dataset) GetFormerKeyFields() []*FormerKeyField {
 	if x != nil {
 		return x.FormerKeyFields
+	}
+	return nil
+}
+
+func (x *Dataset) GetIndexes() []*TableIndexes {
+	if x != nil {
+		return x.Indexes
 	}
 	return nil
 }
@@ -2614,7 +2624,7 @@ var File_chunksched_v1_types_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x19chunksched/v1/types.proto\x12\rchunksched.v1\"\x82\x01\n" +
+	"\x19chunksched/v1/types.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/index.proto\"\x82\x01\n" +
 	"\bSettings\x12;\n" +
 	"\x06values\x18\x01 \x03(\v2#.chunksched.v1.Settings.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
@@ -2622,7 +2632,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xd2\x02\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\x8a\x03\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x1b\n" +
@@ -2633,7 +2643,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\tpart_size\x18e \x01(\x03R\bpartSize\x12\x1e\n" +
 	"\n" +
 	"created_at\x18\xdc\x01 \x01(\x04R\tcreatedAt\x12J\n" +
-	"\x11former_key_fields\x18\xa3\x02 \x03(\v2\x1d.chunksched.v1.FormerKeyFieldR\x0fformerKeyFieldsB\b\n" +
+	"\x11former_key_fields\x18\xa3\x02 \x03(\v2\x1d.chunksched.v1.FormerKeyFieldR\x0fformerKeyFields\x126\n" +
+	"\aindexes\x18\xa4\x02 \x03(\v2\x1b.chunksched.v1.TableIndexesR\aindexesB\b\n" +
 	"\x06_parts\":\n" +
 	"\x0eFormerKeyField\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -2917,39 +2928,41 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*AcceptSchema)(nil),   // 28: chunksched.v1.AcceptSchema
 	(*WorkerContact)(nil),  // 29: chunksched.v1.WorkerContact
 	nil,                    // 30: chunksched.v1.Settings.ValuesEntry
+	(*TableIndexes)(nil),   // 31: chunksched.v1.TableIndexes
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
 	30, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	12, // 2: chunksched.v1.Dataset.former_key_fields:type_name -> chunksched.v1.FormerKeyField
-	0,  // 3: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
-	18, // 4: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
-	15, // 5: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
-	14, // 6: chunksched.v1.ChunkSpec.tables:type_name -> chunksched.v1.TableSummary
-	0,  // 7: chunksched.v1.TableSummary.format:type_name -> chunksched.v1.ChunkFormat
-	10, // 8: chunksched.v1.ChunkPart.keys:type_name -> chunksched.v1.KeyRange
-	16, // 9: chunksched.v1.ChunkPart.row_spans:type_name -> chunksched.v1.RowSpan
-	10, // 10: chunksched.v1.RowSpan.keys:type_name -> chunksched.v1.KeyRange
-	16, // 11: chunksched.v1.PartClaims.row_spans:type_name -> chunksched.v1.RowSpan
-	10, // 12: chunksched.v1.PartClaims.chunk_keys:type_name -> chunksched.v1.KeyRange
-	5,  // 13: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
-	21, // 14: chunksched.v1.WorkerStatus.route:type_name -> chunksched.v1.WorkerRoute
-	22, // 15: chunksched.v1.WorkerRoute.relays:type_name -> chunksched.v1.Relay
-	22, // 16: chunksched.v1.RelayList.relays:type_name -> chunksched.v1.Relay
-	13, // 17: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
-	10, // 18: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
-	6,  // 19: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
-	7,  // 20: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
-	6,  // 21: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
-	10, // 22: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
-	26, // 23: chunksched.v1.Change.timeline:type_name -> chunksched.v1.ChangePhase
-	8,  // 24: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
-	10, // 25: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	31, // 3: chunksched.v1.Dataset.indexes:type_name -> chunksched.v1.TableIndexes
+	0,  // 4: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
+	18, // 5: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
+	15, // 6: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
+	14, // 7: chunksched.v1.ChunkSpec.tables:type_name -> chunksched.v1.TableSummary
+	0,  // 8: chunksched.v1.TableSummary.format:type_name -> chunksched.v1.ChunkFormat
+	10, // 9: chunksched.v1.ChunkPart.keys:type_name -> chunksched.v1.KeyRange
+	16, // 10: chunksched.v1.ChunkPart.row_spans:type_name -> chunksched.v1.RowSpan
+	10, // 11: chunksched.v1.RowSpan.keys:type_name -> chunksched.v1.KeyRange
+	16, // 12: chunksched.v1.PartClaims.row_spans:type_name -> chunksched.v1.RowSpan
+	10, // 13: chunksched.v1.PartClaims.chunk_keys:type_name -> chunksched.v1.KeyRange
+	5,  // 14: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
+	21, // 15: chunksched.v1.WorkerStatus.route:type_name -> chunksched.v1.WorkerRoute
+	22, // 16: chunksched.v1.WorkerRoute.relays:type_name -> chunksched.v1.Relay
+	22, // 17: chunksched.v1.RelayList.relays:type_name -> chunksched.v1.Relay
+	13, // 18: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
+	10, // 19: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
+	6,  // 20: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
+	7,  // 21: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
+	6,  // 22: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
+	10, // 23: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
+	26, // 24: chunksched.v1.Change.timeline:type_name -> chunksched.v1.ChangePhase
+	8,  // 25: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
+	10, // 26: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_types_proto_init() }
@@ -2957,6 +2970,7 @@ func file_chunksched_v1_types_proto_init() {
 	if File_chunksched_v1_types_proto != nil {
 		return
 	}
+	file_chunksched_v1_index_proto_init()
 	file_chunksched_v1_types_proto_msgTypes[2].OneofWrappers = []any{}
 	file_chunksched_v1_types_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}

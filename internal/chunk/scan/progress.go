@@ -1,0 +1,66 @@
+package scan
+
+import (
+	"errors"
+	"time"
+)
+
+// This file ends a scan at its limit, and reports how far it has come.
+
+var errLimitReached = errors.New("the answer has its limit of rows")
+
+// progress belongs to the goroutine of Run.
+type progress struct {
+	rowCount int64
+	// reportedKey is the argument of the last call of ReportProgress, at reportedAt.
+	reportedKey int64
+	reportedAt  time.Time
+	// isReportDue is set by a tick, which saves reading the clock for each key.
+	isReportDue bool
+	// boundaryKey is the end of the last chunk, if isAtBoundary: no row has followed that.
+	boundaryKey  int64
+	isAtBoundary bool
+}
+
+// passBoundary is called once the answer so far has exactly the selected rows below nextKey.
+func (s *scan) passBoundary(nextKey int64) error {
+	p := &s.progress
+	p.boundaryKey, p.isAtBoundary = nextKey, true
+	switch {
+	case s.isSearching || s.repeatedCount > 0:
+		p.isAtBoundary = false
+	case s.Limit == 0 || p.rowCount < s.Limit:
+		return s.reportProgress()
+	case s.jsonFilter.findUnknownField() == nil:
+		return errLimitReached
+	default:
+		s.isSearching, s.output = true, nil
+	}
+	return nil
+}
+
+// reportProgress has no effect until a report is due and possible.
+func (s *scan) reportProgress() error {
+	p := &s.progress
+	if !p.isReportDue || !p.isAtBoundary || s.isSearching || p.boundaryKey <= p.reportedKey || s.jsonFilter.findUnknownField() != nil {
+		return nil
+	}
+	if len(s.output) > 0 {
+		if err := s.flushOutput(); err != nil {
+			return err
+		}
+	}
+	p.reportedKey, p.reportedAt, p.isReportDue = p.boundaryKey, time.Now(), false
+	return s.ReportProgress(p.boundaryKey)
+}
+
+// handleTick sends what is waiting.
+func (s *scan) handleTick() error {
+	s.progress.isReportDue = s.ReportProgress != nil && time.Since(s.progress.reportedAt) >= s.ProgressInterval
+	if len(s.output) > 0 && s.jsonFilter.findUnknownField() == nil {
+		if err := s.flushOutput(); err != nil {
+			return err
+		}
+	}
+	return s.reportProgress()
+}
