@@ -36,6 +36,7 @@ type mockScheduler struct {
 	createUpload   func(*pb.CreateUploadRequest) *pb.CreateUploadResponse
 	confirmUpload  func(*pb.ConfirmUploadRequest) error
 	completeUpload func(*pb.CompleteUploadRequest)
+	abortUpload    func()
 	backup         func(send func(data string)) error
 	getSnapshot    func() uint64
 	getLastCall    func() uint64
@@ -92,6 +93,12 @@ func (m mockScheduler) ConfirmUpload(_ context.Context, request *pb.ConfirmUploa
 }
 
 func (m mockScheduler) CompleteUpload(_ context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {
+	if request.Abort {
+		if m.abortUpload != nil {
+			m.abortUpload()
+		}
+		return &pb.CompleteUploadResponse{}, nil
+	}
 	m.completeUpload(request)
 	return &pb.CompleteUploadResponse{}, m.completionErrors[request.UploadId]
 }

@@ -186,14 +186,12 @@ func (j *patchJob) uploadPatch(ctx context.Context, encoded File) (url string, e
 	if err != nil {
 		return "", err
 	}
-	select {
-	case <-j.uploadPermitted:
-	case <-ctx.Done():
-		return "", ctx.Err()
+	if err := waitForClose(ctx, j.uploadPermitted); err != nil {
+		return "", err
 	}
 	upload, err := j.client.createUpload(ctx, request)
 	if err != nil {
 		return "", err
 	}
-	return j.client.storeObject(ctx, request, upload, encoded, nil)
+	return j.client.storeObject(ctx, request, upload, uploadSource{content: encoded})
 }

@@ -29,7 +29,7 @@ type PutOptions struct {
 	NoPatch bool
 	// OnPatch, if not nil, is called before the submission if a patch was attempted.
 	OnPatch func(PatchResult)
-	// OnWarning, if not nil, is called before the upload for each sign of a mistake that
+	// OnWarning, if not nil, is called before the submission for each sign of a mistake that
 	// is no reason to refuse the object.
 	OnWarning func(message string)
 	// OnProgress, if not nil, receives the number of bytes uploaded so far. The
@@ -39,7 +39,8 @@ type PutOptions struct {
 
 // Put validates an object, uploads it to the origin and submits it: as an append,
 // or as a correction if a chunk has its range. A correction needs a base; see ChangeOptions.
-// Nothing is uploaded for a change that the scheduler would refuse, or in a dry run.
+// No object is stored for an invalid file, for a change that the scheduler would refuse, or in a dry run.
+// The transfer of a large one overlaps those checks, and is aborted if one fails.
 //
 // If the object resembles the chunks that it replaces, Put also uploads a patch, from
 // which their holders build it. A failure to make the patch does not fail Put.
@@ -50,6 +51,8 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
 	}
+	earlyHash := startEarlyHash(ctx, object, options)
+	defer earlyHash.stop()
 	var baseError error
 	var group sync.WaitGroup
 	group.Go(func() { baseError = c.prepareBase(ctx, &options.ChangeOptions) })
@@ -59,7 +62,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 		return nil, err
 	}
 	for uploadCount := 1; ; uploadCount++ {
-		change, err := c.putOnce(ctx, definition, object, options)
+		change, err := c.putOnce(ctx, definition, object, earlyHash, options)
 		// A recovery from the archive can lose the registration of an upload that no change has named yet.
 		isUploadLost := hasRefusalCode(err, connect.CodeFailedPrecondition) && strings.HasSuffix(err.Error(), nodeprotocol.ForeignUploadRemedy)
 		if !isUploadLost || uploadCount == maxUploadCount {
@@ -68,7 +71,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	}
 }
 
-func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Object, options PutOptions) (*pb.Change, error) {
+func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Object, earlyHash *task[string], options PutOptions) (*pb.Change, error) {
 	dataset := definition.Name
 	content, contentFormat, err := object.openContent(ctx, definition)
 	if err != nil {
@@ -81,6 +84,11 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 	job := c.startPatchJob(ctx, definition, replaced, content, options)
 	defer job.stop()
 	defer cancel() // The job may be waiting for the listing.
+	upload, err := c.startObjectUpload(ctx, dataset, content, earlyHash, options)
+	if err != nil {
+		return nil, object.annotateError(err)
+	}
+	defer upload.stop()
 	chunk := &pb.ChunkSpec{Start: object.Start, End: object.End, Size: content.Size(), Format: contentFormat}
 	chunk, inspection, err := describeContent(ctx, content, chunk, definition)
 	if inspection.IsEmpty && !options.AllowEmpty {
@@ -97,12 +105,12 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 		chunk.Format = object.Format
 	}
 
-	request := &pb.CreateUploadRequest{Dataset: dataset, Size: chunk.Size, Sha256: chunk.Sha256}
-	upload, err := c.createUpload(ctx, request)
-	if err != nil {
+	if chunk.Url, err = upload.waitForURL(chunk.Sha256); errors.Is(err, errModified) {
+		return nil, object.annotateError(err)
+	} else if err != nil {
 		return nil, err
 	}
-	chunk.Url, options.newObjects = upload.Url, true
+	options.newObjects = true
 	// The dataset's format may change during the upload.
 	options.detectedFormats = object.Format == format.Unspecified
 	// AllowEmpty has permitted a file without rows, which the scheduler cannot tell from a truncated one.
@@ -143,19 +151,19 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 			return nil, object.annotateError(err)
 		}
 	}
+	if !options.DryRun {
+		if addsVersion {
+			job.permitUpload()
+		}
+		if chunk.Url, err = upload.complete(); err != nil {
+			return nil, fmt.Errorf("upload to the origin: %w", err)
+		}
+	}
 	if addsVersion && options.OnWarning != nil {
 		warnOfUncheckedContent(object, definition, inspection, options.OnWarning)
 	}
 	if options.DryRun {
 		return preview, nil
-	}
-	if addsVersion {
-		job.permitUpload()
-	}
-
-	chunk.Url, err = c.storeObject(ctx, request, upload, content, options.OnProgress)
-	if err != nil {
-		return nil, fmt.Errorf("upload to the origin: %w", err)
 	}
 	if addsVersion {
 		chunk.Patch = job.waitForPatch()
@@ -171,7 +179,7 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 		options.damagedVersion, options.AllowSchemaChange = damaged.Version, true
 	}
 	if err := checkSize(object.Content, object.Size); err != nil {
-		return nil, object.annotateError(fmt.Errorf("it was modified during the upload, and nothing was changed: %w", err))
+		return nil, object.annotateError(fmt.Errorf("%w: %w", errModified, err))
 	}
 	return c.submitChange(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
 }

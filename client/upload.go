@@ -31,6 +31,9 @@ const (
 	completionTimeoutFactor = 100
 )
 
+// abortTimeout limits how long an abort delays the error of its upload.
+const abortTimeout = 2 * time.Second
+
 // maxUploadCount limits the uploads that one Put creates.
 const maxUploadCount = 3
 
@@ -51,13 +54,22 @@ type archivedObjectError struct{ error }
 // missingObjectError means that the origin has no such object.
 type missingObjectError struct{ error }
 
+// uploadSource is the input of storeObject.
+type uploadSource struct {
+	content io.ReaderAt
+	// onProgress may be nil.
+	onProgress func(int64)
+	// permitted, unless nil, is closed once the origin may store the object. Its bytes are sent meanwhile.
+	permitted <-chan struct{}
+}
+
 // storeObject sends the parts of upload, and returns the object's URL. It replaces an
 // obsolete upload by a new one, which verifies the object if that now exists.
 func (c *Client) storeObject(ctx context.Context, request *pb.CreateUploadRequest, upload *pb.CreateUploadResponse,
-	content io.ReaderAt, onProgress func(int64),
+	source uploadSource,
 ) (string, error) {
 	for uploadCount := 1; ; uploadCount++ {
-		err := c.uploadObject(ctx, request, upload, content, onProgress)
+		err := c.uploadObject(ctx, request, upload, source)
 		_, isObsolete := errors.AsType[obsoleteUploadError](err)
 		_, needsChecksums := errors.AsType[missingChecksumError](err)
 		if !isObsolete && !needsChecksums || uploadCount == maxUploadCount {
@@ -65,7 +77,7 @@ func (c *Client) storeObject(ctx context.Context, request *pb.CreateUploadReques
 		}
 		if needsChecksums {
 			request = proto.CloneOf(request)
-			if request.PartMd5, err = hashParts(ctx, upload.Parts, content); err != nil {
+			if request.PartMd5, err = hashParts(ctx, upload.Parts, source.content); err != nil {
 				return "", err
 			}
 		}
@@ -174,13 +186,16 @@ func (p *uploadProgress) setPartBytes(index int, sentBytes int64) {
 }
 
 func (c *Client) uploadObject(ctx context.Context, request *pb.CreateUploadRequest, upload *pb.CreateUploadResponse,
-	content io.ReaderAt, onProgress func(int64),
+	source uploadSource,
 ) error {
-	etags := make([]string, len(upload.Parts))
-	progress := uploadProgress{onProgress: onProgress, partBytes: make([]int64, len(upload.Parts))}
+	content, etags := source.content, make([]string, len(upload.Parts))
+	progress := uploadProgress{onProgress: source.onProgress, partBytes: make([]int64, len(upload.Parts))}
 	group, groupContext := errgroup.WithContext(ctx)
 	// The confirmation takes the slot of a transfer for about one write to the archive.
 	group.SetLimit(maxConcurrentTransfers)
+	if source.permitted != nil && upload.UploadId == "" {
+		content = gatedContent{groupContext, content, request.Size, source.permitted}
+	}
 	if upload.NeedsConfirmation && len(upload.Parts) > 0 {
 		confirmed := make(chan struct{})
 		group.Go(func() error {
@@ -208,15 +223,40 @@ func (c *Client) uploadObject(ctx context.Context, request *pb.CreateUploadReque
 			})
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if upload.UploadId == "" {
 		return err
 	}
-	if upload.UploadId == "" {
-		return nil
+	if err == nil && source.permitted != nil {
+		err = waitForClose(ctx, source.permitted)
 	}
-	_, err := callSchedulerWithTimeoutFactor(ctx, c, completionTimeoutFactor, schedulerService.CompleteUpload,
-		&pb.CompleteUploadRequest{Dataset: request.Dataset, Sha256: request.Sha256, UploadId: upload.UploadId, Etags: etags, Generation: upload.Generation})
+	completion := &pb.CompleteUploadRequest{
+		Dataset: request.Dataset, Sha256: request.Sha256, UploadId: upload.UploadId, Generation: upload.Generation,
+	}
+	if err != nil {
+		c.abortUpload(ctx, completion)
+		return err
+	}
+	completion.Etags = etags
+	_, err = callSchedulerWithTimeoutFactor(ctx, c, completionTimeoutFactor, schedulerService.CompleteUpload, completion)
 	return markObsolete(err)
+}
+
+// abortUpload frees the stored parts, also after ctx has ended. If it fails, they remain for the bucket's lifecycle rule.
+func (c *Client) abortUpload(ctx context.Context, completion *pb.CompleteUploadRequest) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+	defer cancel()
+	completion.Abort = true
+	_, _ = callScheduler(ctx, c, schedulerService.CompleteUpload, completion)
+}
+
+func waitForClose(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func markObsolete(err error) error {
@@ -236,10 +276,8 @@ type gatedContent struct {
 
 func (g gatedContent) ReadAt(buffer []byte, offset int64) (int, error) {
 	if offset+int64(len(buffer)) >= g.size {
-		select {
-		case <-g.confirmed:
-		case <-g.ctx.Done():
-			return 0, g.ctx.Err()
+		if err := waitForClose(g.ctx, g.confirmed); err != nil {
+			return 0, err
 		}
 	}
 	return g.source.ReadAt(buffer, offset)

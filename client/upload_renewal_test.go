@@ -48,7 +48,7 @@ func TestUploadKeepsItsPartsWhenTheirURLsExpire(t *testing.T) {
 				createUpload: signParts, completeUpload: func(request *pb.CompleteUploadRequest) { completions <- request },
 			}))
 			upload := signParts(&pb.CreateUploadRequest{UploadId: "1"})
-			err := client.uploadObject(t.Context(), &pb.CreateUploadRequest{}, upload, strings.NewReader(strings.Repeat("x", partCount)), nil)
+			err := client.uploadObject(t.Context(), &pb.CreateUploadRequest{}, upload, uploadSource{content: strings.NewReader(strings.Repeat("x", partCount))})
 			if partsPerSignature == 0 {
 				require.ErrorContains(t, err, "ExpiredToken")
 				assert.EqualValues(t, 2, signatureCount.Load())

@@ -28,7 +28,7 @@ func TestUploadClassifiesS3Errors(t *testing.T) {
 		t.Cleanup(origin.Close)
 		client := newTestClient(t, serveSchedulers(t, mockScheduler{}))
 		upload := &pb.CreateUploadResponse{Parts: []*pb.UploadPart{{PutUrl: origin.URL, Size: 1}}}
-		err := client.uploadObject(t.Context(), &pb.CreateUploadRequest{}, upload, newObject(0, 1, "x").Content, nil)
+		err := client.uploadObject(t.Context(), &pb.CreateUploadRequest{}, upload, uploadSource{content: newObject(0, 1, "x").Content})
 		if isTransient {
 			assert.NoError(t, err)
 			continue
@@ -46,7 +46,7 @@ func TestUploadCompletionOutlastsAttemptTimeout(t *testing.T) {
 		time.Sleep(attemptTimeout * 3 / 2)
 	}})
 	config.AttemptTimeout = attemptTimeout
-	err := newTestClient(t, config).uploadObject(t.Context(), &pb.CreateUploadRequest{}, &pb.CreateUploadResponse{UploadId: "1"}, nil, nil)
+	err := newTestClient(t, config).uploadObject(t.Context(), &pb.CreateUploadRequest{}, &pb.CreateUploadResponse{UploadId: "1"}, uploadSource{})
 	require.NoError(t, err)
 	assert.EqualValues(t, 1, callCount.Load())
 }

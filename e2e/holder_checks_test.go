@@ -31,7 +31,7 @@ func (w byteCountingWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-const correctionCommand = "chunk import %s manifest --force --allow-schema-change --wait"
+const correctionCommand = "chunk import events manifest --format %s --force --allow-schema-change --wait"
 
 // publishSmallBase creates a dataset whose only chunk has pathRowCount short rows.
 func (c pathCluster) publishSmallBase(dataset string) {
@@ -39,7 +39,7 @@ func (c pathCluster) publishSmallBase(dataset string) {
 	c.writeFile("objects/"+base.name, base.content)
 	c.runCommand("dataset create %s --replicas 1", dataset)
 	c.writeFile("list.csv", fmt.Sprintf("0,%d,%s/%s\n", pathRowCount, c.originURL, base.name))
-	c.writeFile("manifest", c.runCommand("chunk manifest list.csv --format jsonl"))
+	c.writeFile("manifest", c.runCommand("chunk manifest list.csv"))
 	c.runCommand("chunk import %s manifest --wait", dataset)
 }
 
@@ -55,7 +55,7 @@ func TestSchedulersReadAtMostTheFootersOfARewrite(t *testing.T) {
 			c := startPathCluster(t, "parts", []sampleFile{file}, nil)
 			c.publishSmallBase("events")
 			c.writeRecord(describeAsValid(t, file, c.originURL+"/"+file.name, pathPartSize))
-			c.runCommand(correctionCommand, "events")
+			c.runCommand(correctionCommand, file.name)
 			require.NotEmpty(t, runJSONCommand[struct{ Versions []struct{ Parts []chunk } }](c.workspace, "chunk explain events 0").Versions[0].Parts)
 			if format.HasSchema(file.format) {
 				assert.Less(t, c.schedulerBytes.Load(), int64(len(file.content))/2)
@@ -157,7 +157,7 @@ func TestWrongObjectStaysInvisibleWithoutAReadByTheSchedulers(t *testing.T) {
 				c.writeFile("objects/object", string(test.edit(chunk, []byte(file.content))))
 				parts.UpdateDigest(chunk)
 				c.writeRecord(chunk)
-				assert.Contains(t, c.runFailingCommand(correctionCommand, "events"), test.expected)
+				assert.Contains(t, c.runFailingCommand(correctionCommand, file.name), test.expected)
 				assert.Equal(t, expected, c.listChunks())
 			})
 		}
@@ -180,7 +180,7 @@ func TestHeldPartsDoNotHideAWrongDescriptionOrObject(t *testing.T) {
 	for _, chunk := range []*pb.ChunkSpec{withOtherHash, withOtherObject} {
 		parts.UpdateDigest(chunk)
 		c.writeRecord(chunk)
-		assert.Contains(t, c.runFailingCommand(correctionCommand, "events"), "SHA-256")
+		assert.Contains(t, c.runFailingCommand(correctionCommand, "opaque"), "SHA-256")
 		assert.Empty(t, c.listChunks())
 	}
 }
@@ -195,7 +195,7 @@ func TestJoinReplacesAWrongRoot(t *testing.T) {
 	described.Root = described.Sha256
 	parts.UpdateDigest(described)
 	c.writeRecord(described)
-	c.runCommand(correctionCommand, "events")
+	c.runCommand(correctionCommand, file.name)
 	waitUntil(t, "a whole copy is listed under the true root", func() bool {
 		version := runJSONCommand[struct{ Versions []struct{ Parts []chunk } }](c.workspace, "chunk explain events 0").Versions[0]
 		return len(version.Parts) == 0 && strings.Contains(c.runCommand("chunk list events --json"), root)
@@ -210,8 +210,9 @@ func TestStoredRowCountsNeedNoObjectAndNoHolder(t *testing.T) {
 	c.writeManifest("few.jsonl", 0, 100, buildPaddedRows(49, 20e3))
 	c.hideFormerChunks(func() { c.requireRefusal("only 49 rows would replace all 100 rows") })
 
+	c.failsFormerObjects.Store(false)
 	c.writeManifest("half.jsonl", 0, 100, buildPaddedRows(50, 20e3))
-	change := runJSONCommand[struct{ ID uint64 }](c.workspace, forcedImport)
+	change := runJSONCommand[struct{ Changes []struct{ ID uint64 } }](c.workspace, forcedImport).Changes[0]
 	c.runCommand("change revert %d --wait", change.ID)
 	c.writeManifest("few.jsonl", 0, 100, buildPaddedRows(49, 20e3))
 	c.hideFormerChunks(func() { c.requireRefusal("only 49 rows would replace all 100 rows") })

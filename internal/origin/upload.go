@@ -167,7 +167,7 @@ func (s *Set) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequ
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	if request.UploadId == "" || len(request.Etags) == 0 || len(request.Etags) > maxPartCount {
+	if request.UploadId == "" || len(request.Etags) == 0 && !request.Abort || len(request.Etags) > maxPartCount {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "expected an upload_id and 1 to %d etags, got %d etags", maxPartCount, len(request.Etags))
 	}
 	for index, origin := range slices.Backward(s.origins) {
@@ -175,7 +175,9 @@ func (s *Set) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequ
 		if s3, isS3 := origin.backend.(*s3Backend); isS3 && hasPrefix {
 			contentURL := origin.prefix.join(key).String()
 			object, err := parseLocation(cmp.Or(findUpload(contentURL), contentURL))
-			if err == nil {
+			if err == nil && request.Abort {
+				err = s3.classifyError(s3.core.AbortMultipartUpload(ctx, object.host, object.key, uploadID))
+			} else if err == nil {
 				err = s3.completeUpload(ctx, object, uploadID, request.Etags)
 			}
 			if err != nil {

@@ -1478,7 +1478,9 @@ type CompleteUploadRequest struct {
 	// The ETag of each part's response, in order.
 	Etags []string `protobuf:"bytes,4,rep,name=etags,proto3" json:"etags,omitempty"`
 	// The generation of the CreateUploadResponse.
-	Generation    uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Discards the parts instead, and needs no etags.
+	Abort         bool `protobuf:"varint,6,opt,name=abort,proto3" json:"abort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1546,6 +1548,13 @@ func (x *CompleteUploadRequest) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *CompleteUploadRequest) GetAbort() bool {
+	if x != nil {
+		return x.Abort
+	}
+	return false
 }
 
 type CompleteUploadResponse struct {
@@ -5384,7 +5393,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\aheaders\x18\x04 \x03(\v2&.chunksched.v1.UploadPart.HeadersEntryR\aheaders\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9c\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x01\n" +
 	"\x15CompleteUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x1b\n" +
@@ -5392,7 +5401,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x05etags\x18\x04 \x03(\tR\x05etags\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
-	"generation\"\x18\n" +
+	"generation\x12\x14\n" +
+	"\x05abort\x18\x06 \x01(\bR\x05abort\"\x18\n" +
 	"\x16CompleteUploadResponse\"3\n" +
 	"\x12GetSnapshotRequest\x12\x1d\n" +
 	"\n" +
