@@ -45,9 +45,7 @@ type replicaStream struct {
 // openStream returns once a worker has started to answer.
 func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget) (*replicaStream, error) {
 	s := &replicaStream{query: q, chunk: chunk, target: target, ctx: ctx}
-	if !chunk.IsPart() {
-		q.router.reads.countRead(chunk.Version)
-	}
+	q.router.reads.countRead(chunk.Version)
 	request := q.newReadRequest(s.chunk)
 	request.IsAnswerStarted = &q.isAnswerStarted
 	if s.target.kind == kindEngine {
@@ -59,6 +57,9 @@ func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget)
 	}
 	s.read = q.router.selector.StartRead(request, s, q.router.getTime())
 	s.awaitFirstAnswer()
+	if s.read.WasRefused() {
+		q.router.reads.addDemand(chunk.Version, gatewaycore.Demand{RefusalCount: 1})
+	}
 	return s, s.err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/routing/workerclient"
 )
 
@@ -127,6 +128,7 @@ func (t *transfer) release() {
 		t.attempt.releaseConnection()
 		if s := t.stream; s.offset > t.startOffset && s.target.kind != kindEngine {
 			s.query.router.served.addBytes(t.attempt.worker, s.offset-t.startOffset)
+			s.query.router.reads.addDemand(s.chunk.Version, gatewaycore.Demand{ByteCount: uint64(s.offset - t.startOffset)})
 		}
 	}
 	if t.byteVerifier != nil {

@@ -13,16 +13,17 @@ import (
 func (w *worker) configureProtocols(server *http.Server) {
 	// No node uses HTTP/2 here. Its streams would evade the limit on connections.
 	server.HTTP2.MaxConcurrentStreams = 1
-	frames.Register(server, func(state *tls.ConnectionState) frames.InlineFunc {
-		gateway, err := w.credentials.Authorize(state, pki.RoleGateway)
+	frames.Register(server, func(secured *tls.Conn) frames.InlineFunc {
+		gateway, err := w.credentials.Authorize(new(secured.ConnectionState()), pki.RoleGateway)
 		if err != nil {
 			return nil
 		}
+		answerInline := w.queryServer.NewInlineFunc(gateway.Name, secured)
 		return func(output []byte, request workerapi.Request) ([]byte, bool) {
 			if w.credentials.CheckRevocation(gateway) != nil {
 				return nil, false
 			}
-			return w.queryServer.AnswerInline(output, request)
+			return answerInline(output, request)
 		}
 	})
 }

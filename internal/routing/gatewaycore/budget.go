@@ -12,7 +12,7 @@ const (
 )
 
 // retryBudget is a token bucket that reads refill. It limits the requests that a read
-// can do without: hedges, and early repetitions at replicas that have already failed it.
+// can do without: hedges, replacements, and early repetitions at replicas that have already failed it.
 // The first failover to each replica needs no token. The zero value is full.
 type retryBudget struct {
 	debt atomic.Int64

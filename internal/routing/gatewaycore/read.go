@@ -56,6 +56,9 @@ type Read struct {
 	// permitWorker is the worker whose permit for duplicates the read holds, or nil.
 	permitWorker *snapshot.Worker
 
+	// isCapacityWaiter means that Selector.capacityWaiterCount includes the read.
+	isCapacityWaiter, wasRefused bool
+
 	// Each timer is Never unless it is running.
 	hedgeAt, bypassAt, retryAt time.Duration
 	// remoteHedgeAt is the earliest time for a hedge at another site.
@@ -117,7 +120,7 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	hasTimedOut := now-r.failingSince >= r.selector.Snapshot().Settings().AttemptTimeout()
 	// backoffTime already includes the wait for a scheduled round.
 	hasRoundLeft := r.retryAt != timeline.Never || r.backoffTime < retryHeartbeats*r.selector.getHeartbeatInterval()
-	mayRetry := !hasTimedOut && hasRoundLeft || r.mustAwaitCapacity(now)
+	mayRetry := !hasTimedOut && hasRoundLeft && (!r.isRefusedByAll() || r.tryAwaitCapacity()) || r.mustAwaitCapacity(now)
 	switch {
 	case (awaitsInventory || r.hasCandidate(candidateFailed)) && mayRetry:
 		r.scheduleRound(now)
@@ -140,12 +143,6 @@ func (r *Read) isComputing(now time.Duration) bool {
 	return r.request.Engine && slices.ContainsFunc(r.candidates, func(entry candidate) bool {
 		return entry.state == candidatePending && r.selector.IsRunning(entry.worker, now)
 	})
-}
-
-func (r *Read) mustAwaitCapacity(now time.Duration) bool {
-	isOverloaded := func(entry candidate) bool { return entry.state == candidateFailed && entry.failure == Overloaded }
-	return r.request.IsAnswerStarted != nil && r.request.IsAnswerStarted.Load() && slices.ContainsFunc(r.candidates, isOverloaded) &&
-		now-r.failingSince < overloadAttemptTimeouts*r.selector.Snapshot().Settings().AttemptTimeout()
 }
 
 // scheduleRound waits longest if the budget is empty, so that the reads that pile up
@@ -347,6 +344,7 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 // Cancel abandons all pending attempts and stops the timers.
 func (r *Read) Cancel() {
 	r.releaseDuplicatePermit()
+	r.stopAwaitingCapacity()
 	r.replacementEndsAt = 0
 	r.active, r.hedgeAt, r.bypassAt, r.retryAt = false, timeline.Never, timeline.Never, timeline.Never
 	for index := range r.candidates {

@@ -61,16 +61,17 @@ type workerHealth struct {
 // worker's health, the latency distribution and the retry budget. It is safe for
 // concurrent use.
 type Selector struct {
-	site            string
-	newest          atomic.Pointer[snapshot.Snapshot]
-	formerHolders   atomic.Pointer[formerHolders]
-	absentWorkers   absentWorkers
-	retiredReplicas retiredReplicas
-	historyReads    historyReads
-	joins           joinTable
-	latencies       latencyHistogram
-	throughput      throughputAverage
-	budget          retryBudget
+	site                string
+	newest              atomic.Pointer[snapshot.Snapshot]
+	formerHolders       atomic.Pointer[formerHolders]
+	absentWorkers       absentWorkers
+	retiredReplicas     retiredReplicas
+	historyReads        historyReads
+	joins               joinTable
+	latencies           latencyHistogram
+	throughput          throughputAverage
+	budget              retryBudget
+	capacityWaiterCount atomic.Int32
 
 	mutex   sync.Mutex
 	workers map[uint32]workerHealth

@@ -19,6 +19,8 @@ const (
 	// minExpectedThroughput is the least that an unmeasured replica is expected to send, in
 	// bytes per second, so that slow workers cannot make themselves the standard.
 	minExpectedThroughput = 1 << 20
+	// minTolerableThroughput is the least that a worker with an upload limit gives to a response.
+	minTolerableThroughput = 16 << 10
 	// sampleSize is the number of bytes after which a transfer's throughput is
 	// sampled, unless half a heartbeat interval of waiting comes first.
 	sampleSize = 4 << 20
@@ -74,7 +76,10 @@ func (r *Read) ObserveTransfer(byteCount int, waited time.Duration, remaining in
 	r.hasPredictedEnd = r.hasPredictedEnd || isWindowFull && isEnding
 	isWorthReplacing := isWindowFull && !isEnding
 	r.requiredSpeedup = r.chooseRequiredSpeedup(float64(remaining)/throughput, now)
-	isSlow := isWorthReplacing && now >= r.replaceableAt && r.findFasterCandidate(now) != nil
+	// An empty budget must bind no read to a trickle, or to a transfer that misses its deadline.
+	needsToken := throughput >= minTolerableThroughput && r.requiredSpeedup != lateSlowdownFactor
+	isSlow := isWorthReplacing && now >= r.replaceableAt && r.findFasterCandidate(now) != nil &&
+		(!needsToken || r.selector.budget.takeToken(hedgeBurst))
 	r.selector.throughput.addSample(throughput)
 	return isSlow
 }
@@ -117,8 +122,7 @@ func (r *Read) findFasterCandidate(now time.Duration) (best *candidate) {
 }
 
 // ReplaceSlowWinner asks the faster replicas. The driver keeps the winner's transfer, and continues
-// it if IsReplacing becomes false without another winner. A replacement ends one transfer for
-// each that it starts, so it needs no token: an empty budget must not bind a read to a trickle.
+// it if IsReplacing becomes false without another winner.
 func (r *Read) ReplaceSlowWinner(now time.Duration) {
 	r.active = true
 	r.restartRetryPeriod()

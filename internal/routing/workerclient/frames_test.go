@@ -42,7 +42,7 @@ type framesFixture struct {
 }
 
 func registerFrames(server *http.Server) {
-	frames.Register(server, func(*tls.ConnectionState) frames.InlineFunc {
+	frames.Register(server, func(*tls.Conn) frames.InlineFunc {
 		return func(output []byte, request workerapi.Request) ([]byte, bool) {
 			return append(output, formatBody(request.From, request.To)...), request.Version == inlineVersion
 		}

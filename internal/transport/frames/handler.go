@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
 
 var errTooLong = errors.New("the answer does not fit one frame")
@@ -22,8 +23,10 @@ var bufferedAnswers = sync.Pool{New: func() any { return &bufferedAnswer{header:
 type bufferedAnswer struct {
 	ctx    context.Context
 	cancel context.CancelFunc
-	header http.Header
-	status int
+	// connection is nil unless the server has wrapped it.
+	connection *socket.Conn
+	header     http.Header
+	status     int
 	// frame starts with room for the AnswerHeader.
 	frame []byte
 }
@@ -31,6 +34,7 @@ type bufferedAnswer struct {
 func (c *serverConnection) callHandler(ctx context.Context, cancel context.CancelFunc, request workerapi.Request) (answer *bufferedAnswer) {
 	answer = bufferedAnswers.Get().(*bufferedAnswer)
 	answer.ctx, answer.cancel = ctx, cancel
+	answer.connection, _ = c.writer.Connection.NetConn().(*socket.Conn)
 	defer func() {
 		value := recover()
 		if value != nil && answer.status != StatusTooLong {
@@ -47,6 +51,9 @@ func (c *serverConnection) callHandler(ctx context.Context, cancel context.Cance
 }
 
 func (a *bufferedAnswer) Header() http.Header { return a.header }
+
+// GetSocket serves httpserver.GetSocket.
+func (a *bufferedAnswer) GetSocket() *socket.Conn { return a.connection }
 
 // GetMaxBodySize lets a handler answer StatusTooLong before it reads or charges any byte.
 func (a *bufferedAnswer) GetMaxBodySize() int64 { return MaxBodySize }

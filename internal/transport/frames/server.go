@@ -29,14 +29,14 @@ type InlineFunc func(output []byte, request workerapi.Request) (extended []byte,
 // Register lets server, which must have a TLSConfig, accept Protocol. Its Handler gets each request that is not
 // answered inline, as the equivalent GET. accept returns a connection's InlineFunc, or nil to close the connection.
 // If accept is nil, the Handler gets every request.
-func Register(server *http.Server, accept func(*tls.ConnectionState) InlineFunc) {
+func Register(server *http.Server, accept func(*tls.Conn) InlineFunc) {
 	serverCtx, stopServing := context.WithCancel(context.Background())
 	server.RegisterOnShutdown(stopServing)
 	server.TLSConfig.NextProtos = append([]string{Protocol}, server.TLSConfig.NextProtos...)
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){Protocol: func(_ *http.Server, secured *tls.Conn, handler http.Handler) {
 		c := &serverConnection{server: server, handler: handler, state: secured.ConnectionState(), writer: Writer{Connection: secured, Timeout: answerWriteTimeout}}
 		if accept != nil {
-			if c.answerInline = accept(&c.state); c.answerInline == nil {
+			if c.answerInline = accept(secured); c.answerInline == nil {
 				return
 			}
 		}

@@ -30,3 +30,13 @@ func (c *Conn) WatchDelivery() (waitForDelivery func()) {
 		})
 	}
 }
+
+// SendState has the kernel's counters of the sending side of a connection.
+type SendState struct {
+	// AcknowledgedSize is a total. UnsentSize bytes have been written, and wait for their first transmission.
+	AcknowledgedSize, UnsentSize int64
+	// IsBusy means that some written byte is not acknowledged.
+	IsBusy bool
+	// ReaderLimitedTime is the total time for which the receiver's window has stopped the transmission.
+	ReaderLimitedTime time.Duration
+}

@@ -84,3 +84,18 @@ func MeasureMinRoundTrip(connection net.Conn) (roundTrip time.Duration) {
 	})
 	return roundTrip
 }
+
+// MeasureSendState returns the zero value if the connection is closed, or is no TCP socket.
+func MeasureSendState(connection net.Conn) (state SendState) {
+	ControlDescriptor(connection, func(descriptor int) {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.State != unix.BPF_TCP_CLOSE {
+			state = SendState{
+				AcknowledgedSize: int64(info.Bytes_acked), UnsentSize: int64(info.Notsent_bytes),
+				IsBusy:            info.Notsent_bytes > 0 || info.Unacked > 0,
+				ReaderLimitedTime: time.Duration(info.Rwnd_limited) * time.Microsecond,
+			}
+		}
+	})
+	return state
+}

@@ -24,3 +24,6 @@ func LimitUnsentBytes(net.Conn, int) {}
 
 // MeasureMinRoundTrip returns zero, because only Linux has TCP_INFO.
 func MeasureMinRoundTrip(net.Conn) time.Duration { return 0 }
+
+// MeasureSendState returns the zero value, because only Linux has TCP_INFO.
+func MeasureSendState(net.Conn) SendState { return SendState{} }

@@ -2,12 +2,27 @@ package queryserver
 
 import (
 	"context"
+	"crypto/tls"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/frames"
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
 
-// AnswerInline is the frames.InlineFunc for an authorized gateway. It answers only from the page cache, and only
+// NewInlineFunc returns AnswerInline for the connection of an authorized gateway, whose answers count for the uplink.
+func (s *Server) NewInlineFunc(gatewayName string, secured *tls.Conn) frames.InlineFunc {
+	gateway := getGatewayID(gatewayName, new(secured.ConnectionState()))
+	connection, _ := secured.NetConn().(*socket.Conn)
+	return func(output []byte, request workerapi.Request) ([]byte, bool) {
+		extended, isAnswered := s.AnswerInline(output, request)
+		if isAnswered {
+			s.uplink.recordWrite(connection, backlogEntry{gateway, int64(len(extended) - len(output)), true}, 0)
+		}
+		return extended, isAnswered
+	}
+}
+
+// AnswerInline is a frames.InlineFunc. It answers only from the page cache, and only
 // while no read waits for a limit. ServeHTTP gets all other requests, and so does all queueing and error handling.
 func (s *Server) AnswerInline(output []byte, request workerapi.Request) ([]byte, bool) {
 	uploadLimiter := s.uploadLimiter.Load()
@@ -15,7 +30,7 @@ func (s *Server) AnswerInline(output []byte, request workerapi.Request) ([]byte,
 	if uploadLimiter != nil {
 		body.maxSize = min(body.maxSize, int64(uploadLimiter.tokens.Tokens()))
 	}
-	if s.queryLimiter != nil && s.queryLimiter.tokens.Tokens() < 1 {
+	if s.uplink.isSaturated.Load() || s.queryLimiter != nil && s.queryLimiter.tokens.Tokens() < 1 {
 		return nil, false
 	}
 	pin, err := s.config.Store.PinCached(request.Version)

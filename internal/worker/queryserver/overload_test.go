@@ -89,6 +89,7 @@ func TestUploadLimitFinishesAdmittedReadsAndRefusesTheRest(t *testing.T) {
 		f := newFixture(t, queryserver.Config{UploadLimit: 1e6, GetCaller: getCaller}, generateRows(0, 1000))
 		var requests sync.WaitGroup
 		var completeCount atomic.Int64
+		burstAt := time.Now()
 		for range 300 {
 			requests.Go(func() {
 				writtenAt := time.Now()
@@ -100,6 +101,7 @@ func TestUploadLimitFinishesAdmittedReadsAndRefusesTheRest(t *testing.T) {
 				checkPause(t.Context())
 				assert.Contains(t, []int{http.StatusOK, workerapi.StatusOverloaded}, status)
 				if status == http.StatusOK {
+					assert.Less(t, time.Since(burstAt), 2*time.Second, "an admitted read is slow")
 					completeCount.Add(1)
 				}
 			})
@@ -109,7 +111,8 @@ func TestUploadLimitFinishesAdmittedReadsAndRefusesTheRest(t *testing.T) {
 		assert.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "1", "", "Role", "scheduler").Code)
 		assert.Less(t, time.Since(startedAt), time.Second)
 		requests.Wait()
-		assert.GreaterOrEqual(t, completeCount.Load(), int64(60))
+		// The admitted reads keep the limit in use for a second.
+		assert.GreaterOrEqual(t, completeCount.Load()*int64(len(generateRows(0, 1000))), int64(1e6))
 	})
 }
 

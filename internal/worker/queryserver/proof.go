@@ -23,8 +23,13 @@ type proofOutput interface {
 }
 
 func (r *response) startProof(size int64) (hasBody bool, err error) {
-	if frame, isFrame := r.writer.(interface{ GetMaxBodySize() int64 }); isFrame && size > frame.GetMaxBodySize() {
+	if r.isFrame() && size > frames.MaxBodySize {
 		return false, errTooLong
+	}
+	if r.remainingSize = size; r.isGateway() {
+		if err := r.server.uplink.checkBacklog(r.gateway, size, r.isShort()); err != nil {
+			return false, err
+		}
 	}
 	// No caller reads the Content-Type of a proof, so none is sent.
 	return r.describeBody(nil, size), nil

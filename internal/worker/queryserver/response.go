@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/frames"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
@@ -24,8 +25,8 @@ type response struct {
 	headerSent bool
 	caller     pki.Identity
 	// gateway is zero for peers and schedulers.
-	gateway       gatewayID
-	isEngineQuery bool
+	gateway                    gatewayID
+	isEngineQuery, isSingleKey bool
 	// remainingSize is the unsent part of the Content-Length, or zero if there is none.
 	remainingSize int64
 	// deadline is zero if there is none.
@@ -43,6 +44,15 @@ func (r *response) isPeer() bool {
 }
 
 func (r *response) isGateway() bool { return !r.isPeer() && r.caller.Role != pki.RoleScheduler }
+
+// isShort holds for whatever a test read can request. It precedes the first byte.
+func (r *response) isShort() bool { return r.remainingSize <= frames.MaxBodySize || r.isSingleKey }
+
+// isFrame reports whether the response shares its connection with others.
+func (r *response) isFrame() bool {
+	_, isFrame := r.writer.(interface{ GetMaxBodySize() int64 })
+	return isFrame
+}
 
 // startDeadline keeps a client that stops reading from blocking a delete forever.
 func (r *response) startDeadline() {
@@ -138,8 +148,10 @@ func (r *response) waitForAllowance(ctx context.Context, count int) (int, error)
 // sendBytes buffers nothing, because buffered bytes would leave later than they were charged.
 func (r *response) sendBytes(data []byte) (int, error) {
 	r.sendHeader()
+	connection, size := httpserver.GetSocket(r.writer, r.request), int64(len(data))
+	r.server.uplink.recordWrite(connection, backlogEntry{r.gateway, size, r.isFrame()}, max(r.remainingSize-size, 0))
 	if r.isPeer() {
-		defer r.server.watchDelivery(httpserver.GetSocket(r.writer, r.request), len(data), r.deadline)()
+		defer r.server.watchDelivery(connection, len(data), r.deadline)()
 	}
 	r.writeStartedAt.Store(int64(r.server.getUptime()))
 	count, err := httpserver.WriteAndFlush(r.writer, r.request, data)

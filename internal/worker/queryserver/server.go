@@ -48,6 +48,7 @@ type Server struct {
 	uploadLimiter atomic.Pointer[uploadLimiter]
 	queryLimiter  *queryLimiter
 	engine        *engine
+	uplink        *uplinkMeter
 	counters      counters
 	responses     responseTable
 	checksums     *checksumTable
@@ -69,7 +70,7 @@ func newStatusError(status int, format string, arguments ...any) error {
 
 // New returns a Server, or an error that names the invalid part of config.
 func New(config Config) (*Server, error) {
-	server := &Server{config: config, checksums: newChecksumTable(), scans: newScanTable(), startedAt: time.Now()}
+	server := &Server{config: config, uplink: newUplinkMeter(), checksums: newChecksumTable(), scans: newScanTable(), startedAt: time.Now()}
 	if config.UploadLimit < 0 || config.QueryCapacity < 0 {
 		return nil, fmt.Errorf("upload limit %g and query capacity %g must not be negative", config.UploadLimit, config.QueryCapacity)
 	}
@@ -127,9 +128,10 @@ func (s *Server) serveRequest(response *response, decoded workerapi.Request) err
 		response.caller = s.config.GetCaller(request)
 	}
 	if response.isGateway() {
-		response.gateway = getGatewayID(response.caller.Name, request)
+		response.gateway = getGatewayID(response.caller.Name, request.TLS)
 	}
 	response.isEngineQuery = decoded.Kind == workerapi.EngineQuery
+	response.isSingleKey = decoded.Kind == workerapi.RowsProof && decoded.To-decoded.From == 1
 	if s.queryLimiter != nil && response.isGateway() {
 		if err := s.queryLimiter.admitQuery(request.Context(), response.gateway); err != nil {
 			return err

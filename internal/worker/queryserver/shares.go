@@ -1,7 +1,7 @@
 package queryserver
 
 import (
-	"net/http"
+	"crypto/tls"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -12,10 +12,11 @@ type gatewayID struct {
 	keyHash uint64
 }
 
-func getGatewayID(name string, request *http.Request) gatewayID {
+// getGatewayID accepts a nil state.
+func getGatewayID(name string, state *tls.ConnectionState) gatewayID {
 	id := gatewayID{name: name}
-	if request.TLS != nil && len(request.TLS.PeerCertificates) > 0 {
-		id.keyHash = xxhash.Sum64(request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo)
+	if state != nil && len(state.PeerCertificates) > 0 {
+		id.keyHash = xxhash.Sum64(state.PeerCertificates[0].RawSubjectPublicKeyInfo)
 	}
 	return id
 }

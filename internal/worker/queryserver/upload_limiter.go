@@ -2,6 +2,7 @@ package queryserver
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ type uploadLimiter struct {
 	// The queued responses, with queuedBytes left to send, wait for tokens. One that waits for its reader does not count.
 	queued      shareTable
 	queuedBytes int64
+	entries     map[*response]backlogEntry
 }
 
 // newUploadLimiter returns nil if bytesPerSecond is zero.
@@ -36,7 +38,10 @@ func newUploadLimiter(bytesPerSecond float64) *uploadLimiter {
 	if bytesPerSecond == 0 {
 		return nil
 	}
-	return &uploadLimiter{tokens: newLimiter(bytesPerSecond), turn: semaphore.NewWeighted(1), peerTurn: semaphore.NewWeighted(1)}
+	return &uploadLimiter{
+		tokens: newLimiter(bytesPerSecond), turn: semaphore.NewWeighted(1), peerTurn: semaphore.NewWeighted(1),
+		entries: map[*response]backlogEntry{},
+	}
 }
 
 // SetUploadLimit replaces Config.UploadLimit, also for the responses in progress. It must not be negative.
@@ -74,12 +79,15 @@ func (l *uploadLimiter) enqueueResponse(r *response) error {
 		// It ends once the queue has drained, or sooner at its gateway's share of the limit.
 		sentBytes := min(float64(l.queuedBytes+r.remainingSize), float64(r.remainingSize)*float64((len(l.queued.counts)+1)*(l.queued.counts[r.gateway]+1)))
 		isTooLong := !r.deadline.IsZero() && sentBytes > limit*time.Until(r.deadline).Seconds()
-		if isFull || isTooLong {
+		// A refused test read must mean a fault, and an engine has already computed its answer.
+		isExempt := r.isShort() && l.queued.counts[r.gateway] == 0 || r.isEngineQuery
+		if isFull || isTooLong || !isExempt && isBacklogged(maps.Values(l.entries), r.gateway, r.remainingSize, limit) {
 			return newStatusError(workerapi.StatusOverloaded, "the worker is at its upload limit of %.0f B/s", limit)
 		}
 	}
 	l.queued.addSlot(r.gateway)
 	l.queuedBytes += r.remainingSize
+	l.entries[r] = backlogEntry{gateway: r.gateway, size: r.remainingSize}
 	return nil
 }
 
@@ -88,6 +96,7 @@ func (l *uploadLimiter) dequeueResponse(r *response) {
 	defer l.mutex.Unlock()
 	l.queued.removeSlot(r.gateway)
 	l.queuedBytes -= r.remainingSize
+	delete(l.entries, r)
 }
 
 // getGrantSize gives each gateway the same bytes in a round, and an audit, or the peers, as much as all gateways together.
