@@ -94,6 +94,7 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
 	readyServices := s.requireReady(s.refuseCallersOfSource(s.announceAddresses(services)))
 	mux.Handle(api.IdentityServiceJoinProcedure, s.acceptOriginEarly(readyServices))
+	mux.Handle(api.NodeServiceStreamWorkerProcedure, s.converter.ObserveWorkers(readyServices))
 	mux.Handle("/", readyServices)
 	return mux
 }

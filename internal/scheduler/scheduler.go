@@ -48,6 +48,8 @@ type Config struct {
 	S3      origin.S3Config
 	// InitialSettings, in the syntax of `config set`, apply if the cluster is new.
 	InitialSettings map[string]string
+	// ForcesUpgrade converts the state of an earlier release even if under two thirds of its workers are upgraded.
+	ForcesUpgrade bool
 	// Logger may be nil, for slog.Default.
 	Logger *slog.Logger
 
@@ -89,7 +91,7 @@ func serveHistory(ctx context.Context, listener net.Listener, config Config) err
 	if err := s.openConsensus(config, listener.Addr().String()); err != nil {
 		return err
 	}
-	monitoring := httpserver.Monitoring{Registry: s.process.Registry, CheckReady: s.checkProcessReady, Profiling: config.Profiling}
+	monitoring := httpserver.Monitoring{Registry: s.process.Registry, CheckReady: s.checkReady, Profiling: config.Profiling}
 	s.process.Logger.Info("scheduler started", "address", listener.Addr().String())
 	s.process.Go(func() { s.driver.RunTimers(ctx) })
 	s.process.Go(func() { s.recovery.StoreArchiveReference(ctx) })

@@ -119,7 +119,6 @@ func (s *server) connectParts(archiveLocator *archive.Locator, config Config, pr
 		OnLostCommits: func() { s.recovery.HandleArchiveConflict(errors.New("nodes have seen commits that the log lacks")) },
 		Session:       process.NewRandomID(), ClusterID: schedulercore.NewClusterID(), InitialSettings: p.GetSettings(), ReadWallClock: p.ReadMedianClock,
 		ProofKey: proofKey, FormerClusterID: formerClusterID, CACreatedAt: p.Credentials.GetCACreationTime(),
-		GetCommonCommandVersion: func() uint32 { return p.Node.GetCommonCommandVersion() },
 	}, schedulercore.NewMachine(placement.New()), output)
 	s.handshakes = handshake.NewLimiter(p, handshake.Config{
 		CanServeWorkers: s.canServeWorkers, WaitForCore: s.driver.WaitForWorkerEvents, OnRefusedWorker: s.driver.ObserveRefusedWorker,
@@ -133,7 +132,7 @@ func (s *server) connectParts(archiveLocator *archive.Locator, config Config, pr
 	s.recovery = recovery.NewManager(p, s.driver, recovery.Config{
 		Peers: peerClient, Objects: s.objects, Origins: s.origins, ArchiveLocator: archiveLocator, DataDirectory: config.DataDirectory, CredentialsDirectory: config.CredentialsDirectory,
 	})
-	s.converter = conversion.NewConverter(p, s.driver, peerClient, archiveLocator)
+	s.converter = conversion.NewConverter(p, s.driver, peerClient, archiveLocator, config.ForcesUpgrade)
 	s.committer = leadercommit.NewCommitter(p, s.driver, peerClient)
 
 	s.api = apiserver.NewService(p, s.driver, apiserver.Config{Peers: peerClient, Committer: s.committer, Objects: s.objects, Recovery: s.recovery, Origins: s.origins})
@@ -150,13 +149,12 @@ func (s *server) openConsensus(config Config, listenAddress string) error {
 	peerAddresses := maps.Clone(config.Peers)
 	delete(peerAddresses, s.process.Name)
 	nodeConfig := consensus.Config{
-		Name:              s.process.Name,
-		AdvertiseAddress:  cmp.Or(config.AdvertiseAddress, config.Peers[s.process.Name], listenAddress),
-		Peers:             peerAddresses,
-		Directory:         config.DataDirectory,
-		MarkDirectory:     markdir.GetDefault(),
-		CommandVersion:    catalog.BaseCommandVersion,
-		MaxCommandVersion: catalog.MaxCommandVersion,
+		Name:             s.process.Name,
+		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, config.Peers[s.process.Name], listenAddress),
+		Peers:            peerAddresses,
+		Directory:        config.DataDirectory,
+		MarkDirectory:    markdir.GetDefault(),
+		CommandVersion:   catalog.MaxCommandVersion,
 		Dial: func(ctx context.Context, name, address string) (net.Conn, error) {
 			return (&tls.Dialer{Config: s.process.Credentials.ClientTLS(pki.RoleScheduler, name)}).DialContext(ctx, "tcp", address)
 		},
@@ -191,20 +189,12 @@ func (s *server) pollPeerClocks(ctx context.Context, peerAddresses map[string]st
 	})
 }
 
-// checkProcessReady also passes while this scheduler waits for the upgrade of the others, so that a rollout continues.
-func (s *server) checkProcessReady() error {
-	if s.process.Context.Err() == nil && s.converter.IsPending() && s.process.Node.IsReady() {
-		return s.converter.CheckCanLead()
-	}
-	return s.checkReady()
-}
-
 func (s *server) checkReady() error {
 	switch conflict := s.recovery.CheckNoConflict(); {
 	case s.process.Context.Err() != nil:
 		return errors.New(apierror.ErrShuttingDown.Message())
 	case s.converter.IsPending():
-		return fmt.Errorf("scheduler %q is not ready: %s", s.process.Name, cmp.Or(s.process.Node.DescribeProblem(), "it serves once two schedulers are upgraded, and one of them leads"))
+		return fmt.Errorf("scheduler %q is not ready: %s", s.process.Name, cmp.Or(s.process.Node.DescribeProblem(), s.converter.DescribeWait()))
 	case conflict != nil:
 		return fmt.Errorf("scheduler %q is not ready: %w", s.process.Name, conflict)
 	case !s.process.Node.IsReady() || !s.driver.IsInitialized():

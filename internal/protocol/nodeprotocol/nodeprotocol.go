@@ -53,3 +53,6 @@ func ComputeDigestFingerprint(digest [32]byte) uint64 {
 	hex.Encode(text[:], digest[:])
 	return xxhash.Sum64(text[:])
 }
+
+// FeatureLevelHeader has FeatureLevel in the request for a worker's stream. A scheduler reads it before it accepts any stream.
+const FeatureLevelHeader = "Chunksched-Feature-Level"

@@ -16,13 +16,10 @@ import (
 // digestCount is the number of entries by which a peer may lag and still be compared.
 const digestCount = 4096
 
-// Comparable is a StateMachine whose replicas can be compared. Its methods follow each Apply and Restore.
+// Comparable is a StateMachine whose replicas can be compared. ComputeDigest follows each Apply and Restore.
 type Comparable interface {
 	// ComputeDigest must be cheap, and depend only on the replicated state and Config.CommandVersion.
 	ComputeDigest() uint64
-	// ContradictsLeader reports whether the commands themselves show that their proposer had
-	// another state. It is the earliest evidence against a leader of an earlier release.
-	ContradictsLeader() bool
 }
 
 type stateDigest struct {
@@ -42,13 +39,6 @@ type agreement struct {
 	digests [digestCount]stateDigest
 	newest  stateDigest
 	peers   map[string]*peerComparison
-	// contradictsLeader is the last result of Comparable.ContradictsLeader.
-	contradictsLeader bool
-	// differingLeader is the older leader that had another state, or "". It outlasts a restart
-	// and that leader's term, because another follower with the same fault confirms nothing.
-	differingLeader string
-	// differingIndex is at least the index of that difference. A replay can match before it.
-	differingIndex uint64
 	// disputedAt is when the current dispute began, or zero.
 	disputedAt time.Time
 	// lastSettledDispute is the highest disputed index at which a peer has confirmed this node's state.
@@ -69,12 +59,6 @@ func (a *agreement) getNewestDigest() stateDigest {
 	return a.newest
 }
 
-func (a *agreement) getDifferingLeader() string {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.differingLeader
-}
-
 // compareDigest requires the mutex of agreement.
 func (n *Node) compareDigest(comparison *peerComparison, digest stateDigest) {
 	own := n.agreement.digests[digest.Index%digestCount]
@@ -89,16 +73,6 @@ func (n *Node) compareDigest(comparison *peerComparison, digest stateDigest) {
 	}
 }
 
-// hasIncomparableLeader reports whether the leader runs a release whose digest this node cannot use.
-func (n *Node) hasIncomparableLeader() bool {
-	for _, p := range n.peers {
-		if status := p.getStatus(); status != nil && status.State == StateLeader && status.CommandVersion != n.config.CommandVersion {
-			return true
-		}
-	}
-	return false
-}
-
 // recordOwnDigest runs on the applier's goroutine, after the entry or checkpoint of index.
 func (n *Node) recordOwnDigest(index uint64) {
 	machine, isComparable := n.config.StateMachine.(Comparable)
@@ -110,7 +84,6 @@ func (n *Node) recordOwnDigest(index uint64) {
 	defer a.mutex.Unlock()
 	a.newest = stateDigest{Index: index, Value: machine.ComputeDigest()}
 	a.digests[index%digestCount] = a.newest
-	a.contradictsLeader = machine.ContradictsLeader()
 	for _, comparison := range a.peers {
 		pending := comparison.pending
 		comparison.pending = stateDigest{}
@@ -122,9 +95,7 @@ func (n *Node) recordOwnDigest(index uint64) {
 func (n *Node) recordPeerDigest(status *nodeStatus) {
 	n.agreement.mutex.Lock()
 	defer n.agreement.mutex.Unlock()
-	if status.CommandVersion == n.config.CommandVersion {
-		n.compareDigest(n.agreement.peers[status.Name], status.Digest)
-	}
+	n.compareDigest(n.agreement.peers[status.Name], status.Digest)
 	n.updateDivergence()
 }
 
@@ -139,11 +110,7 @@ func (n *Node) updateDivergence() {
 			mismatchCount++
 		}
 	}
-	if leader := a.peers[a.differingLeader]; leader != nil && leader.lastMatch > a.differingIndex {
-		a.differingLeader = ""
-	}
-	// The leader's results are the acknowledged ones, so a follower with the same contradiction confirms nothing.
-	isDisputed := disputedIndex > confirmedIndex || a.contradictsLeader && n.hasIncomparableLeader()
+	isDisputed := disputedIndex > confirmedIndex
 	if !isDisputed && disputedIndex > a.lastSettledDispute {
 		// The peer's replacement could diverge again if it replayed the same entries.
 		a.lastSettledDispute = disputedIndex
@@ -154,7 +121,7 @@ func (n *Node) updateDivergence() {
 	} else if a.disputedAt.IsZero() {
 		a.disputedAt = time.Now()
 	}
-	hasDiverged := a.differingLeader != "" || isDisputed && (mismatchCount == len(a.peers) || time.Since(a.disputedAt) >= n.getTimeouts().query)
+	hasDiverged := isDisputed && (mismatchCount == len(a.peers) || time.Since(a.disputedAt) >= n.getTimeouts().query)
 	if n.hasDiverged.Swap(hasDiverged) != hasDiverged {
 		n.diskChanged.notify()
 		n.logger.Error("the comparison of the schedulers' states has a new result", "has_diverged", hasDiverged, "index", disputedIndex)

@@ -123,17 +123,10 @@ type Config struct {
 	// never be restored together with Directory. If it is empty, every start needs both peers.
 	MarkDirectory string
 	StateMachine  StateMachine
-	// CommandVersion is announced to the peers. Only members with the same one compare their digests.
+	// CommandVersion is the newest format of commands that StateMachine applies. A peer with another one is refused.
 	CommandVersion uint32
-	// MaxCommandVersion is the newest format of commands that StateMachine applies; see Node.GetCommonCommandVersion.
-	MaxCommandVersion uint32
-	// MinPeerCommandVersion is the lowest CommandVersion of a peer that this node talks to.
-	MinPeerCommandVersion uint32
 	// CheckCanLead is optional, and must not block. While it fails, a follower reports itself as recovering, with that problem.
 	CheckCanLead func() error
-	// FetchDigest is optional. It returns what Comparable.ComputeDigest gives for the state of
-	// the named leader, which has a lower CommandVersion, after a barrier of that leader.
-	FetchDigest func(ctx context.Context, name string) (uint64, error)
 	// OnStoredCommand is optional. Open calls it with each command after the checkpoint, committed or not.
 	OnStoredCommand func(term uint64, data []byte)
 	// ReadSeal returns nil if there is no archive, and may itself be nil for that. Otherwise a majority

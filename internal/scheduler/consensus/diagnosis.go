@@ -28,8 +28,6 @@ func (n *Node) DescribeProblem() string {
 		return "it is recovering, and waits for both other schedulers or a recovery from the archive, because " + string(n.recovery.getEvidence())
 	case !isClosed(n.recovery.ready):
 		return "it is recovering, and waits for a commit"
-	case n.isAwaitingComparison():
-		return "it is recovering, and compares its state with that of the leader, which runs an earlier release"
 	case n.isStalled():
 		return "it is blocked or overloaded, and applies no commits"
 	}

@@ -30,7 +30,7 @@ type greeting struct {
 	DiskEvidence *DiskEvidence `json:"disk_evidence,omitempty"`
 	// HasArchiveProblem means that the sender cannot read the archive, or refuses its seal.
 	HasArchiveProblem bool `json:"has_archive_problem,omitempty"`
-	// CommandVersion is zero from a release that announces none.
+	// CommandVersion is that of Config.
 	CommandVersion uint32      `json:"command_version"`
 	Incarnation    incarnation `json:"incarnation"`
 	// Awaited is set while the sender needs an entry after this position to become ready.

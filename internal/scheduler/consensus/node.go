@@ -45,12 +45,10 @@ type Node struct {
 	diskChanged   signal
 	// hasDiverged also notifies diskChanged; see agreement.go.
 	hasDiverged atomic.Bool
-	// awaitsComparison is set before recovery.ready is closed; see older_leader.go.
-	awaitsComparison atomic.Bool
-	election         electionState
-	path             pathState
-	calls            callMonitor
-	archive          archiveState
+	election    electionState
+	path        pathState
+	calls       callMonitor
+	archive     archiveState
 	// abandonedTerm is the latest term in which this node gave up leadership.
 	abandonedTerm atomic.Uint64
 	// unreachableLeader is nil unless the last probe failed; see connectivity.go.
@@ -91,8 +89,6 @@ func Open(config Config) (*Node, error) {
 	n.close = sync.OnceValue(n.shutDown)
 	n.streams = &streamLayer{node: n, accepted: make(chan *peerConnection)}
 	n.transport = newTransport(n)
-	differingLeader := n.agreement.differingLeader
-	n.goroutines.Go(func() { n.watchOlderLeader(differingLeader) })
 	if n.archive.isAbsent.Store(config.ReadSeal == nil); config.ReadSeal != nil {
 		n.goroutines.Go(n.watchArchive)
 	}
@@ -128,10 +124,9 @@ func (n *Node) load() (err error) {
 	}
 	n.applier = &applier{node: n, machine: n.config.StateMachine}
 	n.applier.historyID.Store(new(string))
-	if err := errors.Join(n.store.loadJSON(keyHistoryID, n.applier.historyID.Load()), n.store.loadJSON(keyDifferingLeader, &n.agreement.differingLeader)); err != nil {
+	if err := n.store.loadJSON(keyHistoryID, n.applier.historyID.Load()); err != nil {
 		return err
 	}
-	n.agreement.differingIndex = n.store.getLastPosition().Index
 	n.recovery, err = newRecovery(&n.config, n.applier.getHistoryID(), n.store)
 	n.store.disk.isRetrying = true
 	return err
@@ -225,7 +220,7 @@ func (n *Node) Failed() <-chan error { return n.failed }
 
 // IsReady reports whether this node has applied an entry that was committed after Open, its disk works, and it has not diverged.
 func (n *Node) IsReady() bool {
-	return isClosed(n.recovery.ready) && !n.hasDiskFailed.Load() && !n.applier.hasFailed.Load() && !n.hasDiverged.Load() && !n.isAwaitingComparison()
+	return isClosed(n.recovery.ready) && !n.hasDiskFailed.Load() && !n.applier.hasFailed.Load() && !n.hasDiverged.Load()
 }
 
 // GetLeader returns the name of the leader and the address at which this node

@@ -23,8 +23,6 @@ type peer struct {
 	roundTrip latencyWindow
 	// pipeline is nil unless this node leads, and the peer is in step.
 	pipeline atomic.Pointer[appendPipeline]
-	// commandVersion is the one that the peer last announced.
-	commandVersion atomic.Uint32
 	// greeting is the peer's last one, or nil. A peer in another epoch has no status.
 	greeting atomic.Pointer[greeting]
 	// supersededIncarnations is guarded by the mutex of the mark.

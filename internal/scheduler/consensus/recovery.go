@@ -221,7 +221,6 @@ func (n *Node) recordApplied(applied position) {
 		n.fail(fmt.Errorf("create the recovery mark: %w", err))
 		return
 	}
-	n.awaitsComparison.Store(n.findOlderLeader() != nil)
 	close(n.recovery.ready)
 }
 

@@ -55,8 +55,6 @@ type nodeStatus struct {
 	// CommandVersion is as in greeting.
 	CommandVersion uint32      `json:"command_version"`
 	Incarnation    incarnation `json:"incarnation"`
-	// MaxCommandVersion is zero from v0.4.0.
-	MaxCommandVersion uint32 `json:"max_command_version,omitempty"`
 	// MarkIncarnation is empty if the node has no mark.
 	MarkIncarnation  string            `json:"mark_incarnation"`
 	PeerIncarnations map[string]string `json:"peer_incarnations"`
@@ -70,7 +68,7 @@ type nodeStatus struct {
 	// UpdateCount is that of the mark, and MinUpdateCount the one that the sender of the query must have.
 	UpdateCount    uint64 `json:"update_count"`
 	MinUpdateCount uint64 `json:"min_update_count"`
-	// HistoryID is empty on an empty disk, and from an earlier release.
+	// HistoryID is empty on an empty disk.
 	HistoryID string `json:"history_id"`
 	// IsDiskComplete means that the process is known to have every committed entry that its name had stored.
 	IsDiskComplete bool `json:"is_disk_complete"`
@@ -99,14 +97,12 @@ func (s *nodeStatus) confirmsIncarnation(name, id string) bool {
 func (n *Node) buildStatus() *nodeStatus {
 	status := &nodeStatus{
 		Name: n.config.Name, Address: n.config.AdvertiseAddress, ProcessID: n.processID, State: n.getState(),
-		Last: n.store.getLastPosition(), Term: n.store.getTerm(), CommandVersion: n.config.CommandVersion, MaxCommandVersion: n.config.MaxCommandVersion,
+		Last: n.store.getLastPosition(), Term: n.store.getTerm(), CommandVersion: n.config.CommandVersion,
 		UpdateCount: n.store.mark.getUpdateCount(), Incarnation: n.recovery.getIncarnation(), Problem: n.DescribeProblem(), Remedy: n.describeRemedy(),
 		NeedsBothPeers: !isClosed(n.recovery.answered) && n.recovery.getEvidence().showsLostData(),
 	}
 	status.MarkIncarnation, status.PeerIncarnations = n.store.mark.getIncarnations()
-	if !n.mayDifferFromOlderLeader() {
-		status.Digest = n.agreement.getNewestDigest()
-	}
+	status.Digest = n.agreement.getNewestDigest()
 	status.HistoryID = n.applier.getHistoryID()
 	status.IsDiskComplete = n.recovery.isDiskProven() || isClosed(n.recovery.ready)
 	status.RecoveryRank, status.IsCopy, status.Verdict = n.archive.getRank(), n.archive.isCopy.Load(), n.archive.getVerdict()
@@ -250,13 +246,11 @@ func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeSta
 	if err := n.checkRewinds(sent, observed, &status); err != nil {
 		return nil, err
 	}
-	p.commandVersion.Store(status.CommandVersion)
 	return &status, nil
 }
 
 // serveStatus answers from memory, so it works before Raft runs and while the disk hangs.
 func (n *Node) serveStatus(writer http.ResponseWriter, _ *http.Request, sender *peer, hello *greeting) {
-	sender.commandVersion.Store(hello.CommandVersion)
 	err := errors.Join(n.recordIncarnation(sender, hello.Incarnation), sender.addresses.recordAnnouncement(hello.Address))
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)

@@ -12,7 +12,6 @@ const (
 	keyLastVoteTerm      = "LastVoteTerm"
 	keyLastVoteCandidate = "LastVoteCand"
 	keyHistoryID         = "chunksched/history"
-	keyDifferingLeader   = "chunksched/differing-leader"
 	keyHeartbeatInterval = "chunksched/heartbeat-interval"
 	keyPeerAddressPrefix = "chunksched/peer/"
 )

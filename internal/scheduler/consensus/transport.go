@@ -170,7 +170,7 @@ func (t *transport) filterRequest(rpc raft.RPC) bool {
 		return false
 	case *raft.AppendEntriesRequest:
 		t.observeLeader(rpc)
-		// An older leader sends entries whose term or type its disk has damaged.
+		// An entry without a stored checksum can have a term or type that the leader's disk has damaged.
 		for _, entry := range request.Entries {
 			if err := verifyEntry(entry); err != nil {
 				rpc.Respond(nil, err)

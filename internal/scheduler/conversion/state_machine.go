@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/migrate"
@@ -15,29 +16,27 @@ var _ consensus.Comparable = (*Converter)(nil)
 
 // Apply implements consensus.StateMachine.
 func (c *Converter) Apply(term uint64, data []byte) any {
-	if c.isPending.Load() || !c.driver.IsInitialized() && migrate.BeginsEarlierLog(data) {
+	if c.isMigrating.Load() || !c.driver.IsInitialized() && migrate.BeginsEarlierLog(data) {
 		if err := c.runMigration(func(earlier *migrate.Machine) (*placement.State, error) { return earlier.Apply(term, data) }); err != nil {
 			panic(fmt.Sprintf("apply a committed command of term %d to the state of an earlier release: %v", term, err))
 		}
 		return nil
 	}
-	return c.driver.Apply(term, data)
+	result := c.driver.Apply(term, data)
+	if !c.isCurrent.Load() {
+		c.leadershipMutex.Lock()
+		defer c.leadershipMutex.Unlock()
+		c.observeCommandVersion()
+	}
+	return result
 }
 
 // ComputeDigest implements consensus.Comparable.
 func (c *Converter) ComputeDigest() uint64 {
-	if c.isPending.Load() {
+	if c.isMigrating.Load() {
 		return c.machine.ComputeDigest()
 	}
 	return c.driver.ComputeDigest()
-}
-
-// ContradictsLeader implements consensus.Comparable.
-func (c *Converter) ContradictsLeader() bool {
-	if c.isPending.Load() {
-		return c.machine.ContradictsLeader()
-	}
-	return c.driver.ContradictsLeader()
 }
 
 // BeginCheckpoint implements consensus.StateMachine.
@@ -66,25 +65,40 @@ func (c *Converter) runMigration(step func(*migrate.Machine) (*placement.State, 
 	c.leadershipMutex.Lock()
 	defer c.leadershipMutex.Unlock()
 	if state == nil {
+		c.isMigrating.Store(true)
 		c.isPending.Store(true)
 		c.process.Credentials.SetRevokedNames(c.machine.GetRevokedNodes())
 		c.driver.RunEvent(func(driver.View) { c.process.Node.SetHeartbeatInterval(c.machine.GetHeartbeatInterval()) })
 		return nil
 	}
 	c.driver.ReplaceState(state)
-	if c.isPending.Swap(false) {
-		c.process.Logger.Info("the state has this release's command version", "snapshot", state.Number())
+	c.observeCommandVersion()
+	if c.isMigrating.Swap(false) {
 		// The results of earlier command versions can depend on where a replay begins.
 		c.process.Node.DiscardAppliedEntries()
 	}
 	if hasUnfinishedRestore {
 		c.process.Logger.Warn("the earlier release's restore was unfinished: repeat the revocations and changes that followed its backup, and then resume deletions")
 	}
-	if c.period != nil {
+	return nil
+}
+
+// observeCommandVersion requires leadershipMutex. It passes a withheld leadership on once the state is converted.
+func (c *Converter) observeCommandVersion() {
+	if !c.driver.IsInitialized() {
+		return
+	}
+	view := c.driver.Lock()
+	isCurrent, number := view.State.CommandVersion() == catalog.MaxCommandVersion, view.State.Number()
+	view.Unlock()
+	c.isCurrent.Store(isCurrent)
+	if wasPending := c.isPending.Swap(!isCurrent); wasPending && isCurrent {
+		c.process.Logger.Info("the state has this release's command version", "snapshot", number)
+	}
+	if isCurrent && c.period != nil {
 		c.driver.HandleLeadership(*c.period)
 		c.period = nil
 	}
-	return nil
 }
 
 // earlierCheckpoint implements consensus.BeginCheckpoint, in the format of the earlier release.
@@ -93,7 +107,7 @@ type earlierCheckpoint struct {
 	lock       sync.Locker
 }
 
-// beginEarlierCheckpoint returns nil unless the conversion is pending.
+// beginEarlierCheckpoint returns nil unless the state has one of the command versions 1 to 3.
 func (c *Converter) beginEarlierCheckpoint() *earlierCheckpoint {
 	c.machineMutex.Lock()
 	defer c.machineMutex.Unlock()

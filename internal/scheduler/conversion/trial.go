@@ -15,18 +15,19 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/peers"
 )
 
+// This file keeps a scheduler whose replay of command versions 1 to 3 has diverged from converting its state for all.
+
 // compareTrials returns the digest of this scheduler's trial, once a follower's equals it.
 func (c *Converter) compareTrials(ctx context.Context) (migrate.Digest, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	runOwnTrial := sync.OnceValues(c.runTrial)
 	followers := c.process.Node.ListFollowers(ctx)
-	results, requestCount := make(chan error, len(followers)), 0
+	if len(followers) == 0 {
+		return migrate.Digest{}, errNoFollower
+	}
+	results := make(chan error, len(followers))
 	for _, follower := range followers {
-		if follower.IsOlder {
-			continue
-		}
-		requestCount++
 		c.process.Go(func() {
 			digest, err := c.fetchTrialDigest(ctx, follower)
 			if own, _ := runOwnTrial(); err == nil && digest != own {
@@ -35,14 +36,11 @@ func (c *Converter) compareTrials(ctx context.Context) (migrate.Digest, error) {
 			results <- err
 		})
 	}
-	if requestCount == 0 {
-		return migrate.Digest{}, errNoUpgradedPeer
-	}
 	digest, err := runOwnTrial()
 	if err != nil {
 		return digest, err
 	}
-	for range requestCount {
+	for range followers {
 		result := <-results
 		if result == nil {
 			return digest, nil

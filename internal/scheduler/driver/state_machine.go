@@ -49,11 +49,6 @@ func (d *Driver) ComputeDigest() uint64 {
 	return d.machine.ComputeDigest()
 }
 
-// ContradictsLeader implements consensus.Comparable.
-func (d *Driver) ContradictsLeader() bool {
-	return d.machine.State().ContradictsLeader()
-}
-
 // publishSettings copies the parts of the state that are read without the mutex.
 func (d *Driver) publishSettings() {
 	if current := d.machine.State(); current.ClusterID() != "" {

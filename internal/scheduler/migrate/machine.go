@@ -31,9 +31,6 @@ const (
 	optionsPrefix = "restore 2\n"
 )
 
-// MinPeerCommandVersion is that of v0.3.0, the oldest release whose schedulers can run beside this one.
-const MinPeerCommandVersion = frozen.CommandVersion
-
 // Machine takes the entries and checkpoints of a log until its conversion. The zero value is inactive.
 // It is not safe for concurrent use.
 type Machine struct {
@@ -140,11 +137,18 @@ func hasEarlierFormat(reader *bufio.Reader) bool {
 // ComputeDigest is that of consensus.Comparable. Like the methods below, it requires IsActive.
 func (m *Machine) ComputeDigest() uint64 { return m.state.ComputeDigest() }
 
-// ContradictsLeader is that of consensus.Comparable.
-func (m *Machine) ContradictsLeader() bool { return m.state.ContradictsLeader() }
-
 // GetRevokedNodes returns the revoked names, sorted. The slice is never modified.
 func (m *Machine) GetRevokedNodes() []string { return m.state.RevokedNodes() }
+
+// ListWorkers returns the names of the workers that are not dead.
+func (m *Machine) ListWorkers() (names []string) {
+	for worker := range m.state.Workers() {
+		if worker.Liveness != frozen.Dead {
+			names = append(names, worker.Name)
+		}
+	}
+	return names
+}
 
 // GetHeartbeatInterval returns the committed setting.
 func (m *Machine) GetHeartbeatInterval() time.Duration { return m.state.Settings().HeartbeatInterval }
@@ -169,13 +173,4 @@ type Checkpoint struct {
 // BeginCheckpoint needs the exclusive access that Apply needs, as does Release.
 func (m *Machine) BeginCheckpoint() Checkpoint {
 	return Checkpoint{Checkpoint: m.state.BeginCheckpoint()}
-}
-
-// ComputeCheckpointDigest returns Machine.ComputeDigest for an earlier release's checkpoint.
-func ComputeCheckpointDigest(reader io.Reader) (uint64, error) {
-	state, err := frozen.Decode(reader)
-	if err != nil {
-		return 0, err
-	}
-	return state.ComputeDigest(), nil
 }

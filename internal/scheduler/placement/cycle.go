@@ -52,7 +52,6 @@ func (s *State) checkFence(cycle *pb.Cycle) error {
 	if cycle == nil {
 		return nil
 	}
-	s.contradictsLeader = cycle.GetBase() > s.number
 	if cycle.GetTerm() != s.term || cycle.GetBase() != s.number {
 		return catalog.Errorf(catalog.Conflict, "cycle of term %d on number %d is fenced: the term is %d and the number is %d",
 			cycle.GetTerm(), cycle.GetBase(), s.term, s.number)

@@ -35,8 +35,6 @@ type State struct {
 	restoring bool
 	// recoveryEnd is that of pb.CheckpointHeader.
 	recoveryEnd uint64
-	// contradictsLeader is not in a checkpoint; see digest.go.
-	contradictsLeader bool
 
 	// See elapsed.go. The elements of commitTimes are never modified.
 	elapsed     time.Duration

@@ -94,10 +94,6 @@ func (c *restoreCall) replaceCluster(ctx context.Context) (*pb.RestoreResponse, 
 	}
 	isMissing, reasons := c.findMissingObjects(ctx, visible)
 	// The search can take a minute, so the cluster is examined after it.
-	if names := c.process.Node.ListPeersBelowCommandVersion(ctx, backup.CommandVersion()); len(names) > 0 {
-		return nil, catalog.Errorf(catalog.Conflict, "nothing was restored: the backup has command version %d, which would stop an earlier release: upgrade %s first",
-			backup.CommandVersion(), english.WordSeries(names, "and"))
-	}
 	_, err := driver.ReadLinearizable(ctx, c.driver, func(view driver.View) (any, error) {
 		current := view.Catalog()
 		if datasetCount := len(slices.Collect(current.Datasets())); datasetCount > 0 {

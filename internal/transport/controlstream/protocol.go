@@ -3,7 +3,11 @@ package controlstream
 import (
 	"cmp"
 	"context"
+	"strconv"
 
+	"connectrpc.com/connect/v2"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -39,6 +43,8 @@ func NewWorkerStream(client *Client, handler Handler[*pb.WorkerUpdate]) *WorkerS
 		client:  client,
 		handler: handler,
 		open: func(ctx context.Context, service chunkschedv1connect.NodeServiceClient) (rpcStream[*pb.WorkerMessage, *pb.WorkerUpdate], error) {
+			ctx, call := connect.NewClientContext(ctx)
+			call.RequestHeader().Set(nodeprotocol.FeatureLevelHeader, strconv.Itoa(nodeprotocol.FeatureLevel))
 			return service.StreamWorker(ctx)
 		},
 		getSettings: func(update *pb.WorkerUpdate) *pb.Settings {
