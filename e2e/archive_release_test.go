@@ -13,9 +13,12 @@ func TestArchiveThatTheReleaseCollectedAboveItsFloorIsRecovered(t *testing.T) {
 	w := newWorkspace(t)
 	release := w.withRelease("14252be6")
 	releasedBinary, dev := release.binary, release.startWithRows(1, 1, "heartbeat_interval=500ms")
-	// The third scheduler keeps the command version at 4.
+	// v0.5.0 writes a floor. The third scheduler keeps the command version at 4.
+	w = w.withRelease(lastRelease)
 	for _, scheduler := range dev.getSchedulers()[:2] {
-		w.upgradeNode(scheduler)
+		killNode(t, *scheduler)
+		scheduler.Command[0] = w.binary
+		w.startNode(scheduler)
 		waitUntilNodeIsReady(t, *scheduler)
 		w.waitUntilSchedulersAreRestartable()
 	}
@@ -36,6 +39,8 @@ func TestArchiveThatTheReleaseCollectedAboveItsFloorIsRecovered(t *testing.T) {
 	floorSegment := listArchiveObjects(t, dev, "log")[0]
 	require.NoError(t, os.Remove(listArchiveObjects(t, dev, "checkpoints")[0]))
 	waitUntil(t, "a new checkpoint has replaced the log", func() bool { return !slices.Contains(listArchiveObjects(t, dev, "log"), floorSegment) })
+	w.upgradeRoles(dev, "origin", "worker", "gateway")
 	recoverWith(binaryPath, 2)
+	w.binary = ""
 	w.putRows(100, 2)
 }

@@ -33,59 +33,30 @@ func waitForAnyOutput(t *testing.T, processes []*process, text string) {
 	}
 }
 
-// upgradeTwoSchedulers leaves the third at v0.4.0, and lets the first lead.
-func (c *releasedCluster) upgradeTwoSchedulers(schedulers []*node) (processes []*process) {
-	for _, scheduler := range schedulers[:2] {
-		processes = append(processes, c.upgradeNode(scheduler))
-		waitUntilNodeIsReady(c.t, *scheduler)
-		c.waitUntilSchedulersAreRestartable()
-	}
-	c.runCommand("leader transfer %s", schedulers[0].Name)
-	c.publishCorrection(c.workspace)
-	return processes
-}
-
 func TestNewClusterHasNewestCommandVersion(t *testing.T) {
 	w := newWorkspace(t)
 	w.startDev("--workers", "1", "--gateways", "1")
 	assert.Equal(t, catalog.MaxCommandVersion, w.getCommandVersion())
 }
 
-func TestCommandVersionStaysWhileASchedulerIsReleasedOrDown(t *testing.T) {
-	c := startClusterOfCommandVersion4(t)
-	schedulers := c.dev.getSchedulers()
-	c.upgradeTwoSchedulers(schedulers)
-	require.Equal(t, 4, c.getCommandVersion())
-	killNode(t, *schedulers[2])
-	c.publishCorrection(c.workspace)
-	c.runCommand("backup mixed.backup")
-	require.Equal(t, 4, c.getCommandVersion())
-
-	c.startNode(schedulers[2])
-	c.waitUntilSchedulersAreRestartable()
-	c.runCommand("leader transfer %s", schedulers[2].Name)
-	c.publishCorrection(c.release)
-	c.release.runCommand("restore mixed.backup")
-
-	c.upgradeNode(schedulers[2])
-	c.waitForNewestCommandVersion()
-}
-
 func TestCrashAtTheRaiseLosesNothing(t *testing.T) {
 	t.Parallel()
 	for _, losesDisks := range []bool{false, true} {
 		t.Run(fmt.Sprintf("loses disks: %t", losesDisks), func(t *testing.T) {
-			c := startClusterOfCommandVersion4(t)
+			c := startClusterOfLastRelease(t)
 			c.release.runCommand("dataset create pending --replicas 5")
 			c.writeFile("pending.jsonl", buildRows(0, 10, 0))
 			pending := runJSONCommand[changeStatus](c.release, "chunk put pending pending.jsonl --range 0:10")
 			stopReaders := startReaders(t, c.dev)
 			schedulers := c.dev.getSchedulers()
-			processes := c.upgradeTwoSchedulers(schedulers)
 			expectedRows := c.runCommand("query corrected")
+			for _, target := range c.dev.getNodes("origin", "worker") {
+				c.upgradeNode(target)
+				waitUntilNodeIsReady(t, *target)
+			}
 
-			processes = append(processes, c.upgradeNode(schedulers[2]))
-			waitForAnyOutput(t, processes, "command version raised")
+			processes := c.upgradeRoles(c.dev, "scheduler")
+			waitForAnyOutput(t, processes, "committing the conversion")
 			if losesDisks {
 				c.rebootSchedulers(schedulers, os.RemoveAll)
 				c.waitForEpoch(1)
@@ -97,23 +68,25 @@ func TestCrashAtTheRaiseLosesNothing(t *testing.T) {
 			}
 			c.waitForNewestCommandVersion()
 			waitUntil(t, "no recovery runs", func() bool { return !c.getStatus().Restoring })
+			stopReaders()
+			c.upgradeRoles(c.dev, "gateway")
+			c.waitUntilGatewaysAreReady()
 			require.True(t, expectedRows == c.runCommand("query corrected"))
 			c.runCommand("dataset set pending --replicas 3")
 			c.runCommand("change status %d --wait", pending.ID)
 			assert.Equal(t, buildRows(0, 10, 0), c.runCommand("query pending"))
 			c.publishCorrection(c.release)
 			c.waitUntilSchedulersAreRestartable()
-			stopReaders()
 		})
 	}
 }
 
 func TestReleaseRefusesTheLogArchiveAndBackupAfterTheRaise(t *testing.T) {
-	c := startClusterOfCommandVersion4(t)
+	c := startClusterOfLastRelease(t)
 	schedulers := c.dev.getSchedulers()
 	c.release.runCommand("backup cluster.backup")
-	c.upgradeTwoSchedulers(schedulers)
-	c.upgradeNode(schedulers[2])
+	c.upgradeRoles(c.dev, "origin", "worker", "scheduler", "gateway")
+	c.waitUntilGatewaysAreReady()
 	c.waitForNewestCommandVersion()
 	c.publishCorrection(c.workspace)
 	expectedRows := c.runCommand("query corrected")
@@ -130,14 +103,14 @@ func TestReleaseRefusesTheLogArchiveAndBackupAfterTheRaise(t *testing.T) {
 	c.upgradeNode(schedulers[2])
 
 	// The first archive has the raise as a record, and the second in the checkpoint of a seal.
-	for index, refusal := range []string{"unknown effect type", "unknown catalog record type"} {
+	for index := range 2 {
 		for _, scheduler := range schedulers {
 			killNode(t, *scheduler)
 			require.NoError(t, os.RemoveAll(scheduler.DataDirectory))
 			scheduler.Command[0] = c.release.binary
 		}
 		processes := []*process{c.startNode(schedulers[0]), c.startNode(schedulers[1]), c.startNode(schedulers[2])}
-		waitForAnyOutput(t, processes, refusal)
+		waitForAnyOutput(t, processes, "newer release")
 		for _, scheduler := range schedulers {
 			c.upgradeNode(scheduler)
 		}
@@ -147,7 +120,7 @@ func TestReleaseRefusesTheLogArchiveAndBackupAfterTheRaise(t *testing.T) {
 		require.True(t, expectedRows == c.runCommand("query corrected"))
 	}
 
-	other := workspace{t: t, directory: t.TempDir()}.withRelease("14252be6")
+	other := workspace{t: t, directory: t.TempDir()}.withRelease(lastRelease)
 	other.startDev("--workers", "1", "--gateways", "1")
-	assert.Contains(t, other.runFailingCommand("restore %s", c.getPath("cluster.backup")), "unknown catalog record type")
+	assert.Contains(t, other.runFailingCommand("restore %s", c.getPath("cluster.backup")), "newer release")
 }

@@ -35,22 +35,6 @@ func (w workspace) requireCopyOf(sourceID string, expected chunk, flag string) {
 	require.Equal(w.t, expected.SHA256, chunks[0].SHA256)
 }
 
-func TestReleasedSchedulersRefuseToBecomeACopy(t *testing.T) {
-	w := newWorkspace(t)
-	release := w.withRelease("14252be6")
-	dev := release.startWithRows(1, 1, "heartbeat_interval=500ms")
-	release.runCommand("backup cluster.backup")
-	scheduler, flag := w.startCopy(dev, t.TempDir(), w.copyRunningDisk)
-	waitUntilNotReady(t, scheduler, "chunksched recover")
-	assert.Contains(t, w.runFailingCommand("recover --as-copy %s", flag), "upgrade the copy's schedulers")
-
-	scheduler, flag = w.startCopy(dev, t.TempDir(), func(node) string { return t.TempDir() })
-	waitUntilNodeIsReady(t, scheduler)
-	assert.Contains(t, w.runFailingCommand("restore cluster.backup --as-copy %s", flag), "upgrade the copy's schedulers")
-	assert.NotEqual(t, w.getClusterID(""), w.getClusterID(flag))
-	assert.Zero(t, nodeprotocol.GetEpoch(release.putRows(100, 1)))
-}
-
 func TestCopyOfDirectoriesWithoutAnArchiveTakesItsOwnClusterID(t *testing.T) {
 	w := newWorkspace(t)
 	release := w.withRelease("43b8777")
@@ -59,7 +43,7 @@ func TestCopyOfDirectoriesWithoutAnArchiveTakesItsOwnClusterID(t *testing.T) {
 	upgraded := *dev
 	upgraded.Nodes = slices.Clone(dev.Nodes)
 	for _, scheduler := range upgraded.getSchedulers() {
-		scheduler.Command = slices.Concat([]string{binaryPath}, scheduler.Command[1:])
+		scheduler.Command = slices.Concat([]string{binaryPath}, scheduler.Command[1:], []string{"--force-upgrade"})
 	}
 	scheduler, flag := w.startCopy(&upgraded, t.TempDir(), w.copyRunningDisk)
 	waitUntilNodeIsReady(t, scheduler)
@@ -125,6 +109,9 @@ func TestSourceWhoseNodesStoppedBeforeTheUpgradeRefusesToBecomeACopy(t *testing.
 	}
 	for _, target := range upgraded {
 		target.Command = slices.Concat([]string{binaryPath}, target.Command[1:])
+		if target != &origin {
+			target.Command = append(target.Command, "--force-upgrade")
+		}
 		w.startNode(target)
 		if target == &origin {
 			waitUntilNodeIsReady(t, origin)

@@ -164,17 +164,3 @@ func TestFallbackAddressAnswersBeforeItsSchedulerIsReady(t *testing.T) {
 	require.NoError(t, err)
 	assert.Len(t, response.Schedulers, 3)
 }
-
-func TestFallbackAddressOfAReleasedSchedulerAnswers(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.withRelease("14252be6").startWithRows(1, 1, "heartbeat_interval=500ms")
-	stopped := dev.getSchedulers()[1]
-	killNode(t, *stopped)
-	waitUntil(t, "another scheduler leads", func() bool {
-		_, _, err := w.tryCommand("dataset list")
-		return err == nil
-	})
-
-	_, err := w.openClientOfFallback(dev, getAddress(*stopped)).GetStatus(t.Context())
-	assert.NoError(t, err)
-}

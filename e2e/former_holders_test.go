@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/bench/proxy"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // cutOffHolder restarts the holder of the only chunk with an address at which no scheduler listens.
@@ -43,23 +41,5 @@ func TestGatewayThatStartsAfterARecoveryReadsFromAHolderThatMissedIt(t *testing.
 	waitUntilNodeIsReady(t, gateway)
 	rows, _, err := fetchRows(gateway, 10)
 	require.NoError(t, err)
-	require.Equal(t, buildRows(0, 10, 1), rows)
-}
-
-// See journal/bugs/released-gateway-forgets-absent-holders.md.
-func TestReleasedGatewayReadsFromAHolderThatMissedARecovery(t *testing.T) {
-	testenv.ExpectFailure(t, "no listed replica")
-	w := newWorkspace(t)
-	dev := w.startWithOneHolder()
-	gateway := dev.getNode("gateway-1")
-	killNode(t, gateway)
-	gateway.Command = append([]string{w.withRelease("43b8777").binary}, removeFlag(gateway.Command, "--relay-listen")[1:]...)
-	w.startNode(&gateway)
-	w.cutOffHolder(dev)
-	waitUntil(t, "the gateway reads from the holder", func() bool { _, _, err := fetchRows(gateway, 10); return err == nil })
-
-	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
-	w.waitForEpoch(1)
-	rows := requireResponse(t, "GET", fmt.Sprintf("%s/v1/datasets/events/rows?min_snapshot=%d", gateway.URL, w.getStatus().Snapshot), "", 200)
 	require.Equal(t, buildRows(0, 10, 1), rows)
 }

@@ -110,16 +110,14 @@ func TestDiskThatStoppedBeforeItRecordedTheArchiveFollowsTheNextSeal(t *testing.
 
 func TestUnconvertedDiskOfTheFormerLeaderPreventsNoRecovery(t *testing.T) {
 	c := startReleasedCluster(t)
-	origin, schedulers := c.dev.listNodes("origin")[0], c.dev.getSchedulers()
-	c.upgradeNode(&origin)
+	schedulers := c.dev.getSchedulers()
 	c.release.runCommand("leader transfer %s", schedulers[0].Name)
+	c.upgradeRoles(c.dev, "origin", "worker")
+	killNode(t, *schedulers[0])
 	for _, follower := range schedulers[1:] {
 		c.upgradeNode(follower)
-		waitUntilNodeIsReady(t, *follower)
-		c.waitUntilSchedulersAreRestartable()
 	}
-	killNode(t, *schedulers[0])
-	waitUntil(t, "the state is converted", c.isConverted)
+	c.waitForNewestCommandVersion()
 	c.runCommand("dataset create acknowledged")
 	for _, follower := range schedulers[1:] {
 		waitUntilDiskNamesArchive(t, follower, "_chunksched-archive")

@@ -13,19 +13,6 @@ import (
 
 const rollbackCause = "nodes have seen a longer archive"
 
-// startWithReleasedWorkers returns a cluster of command version 5 whose workers run v0.4.0.
-func (w workspace) startWithReleasedWorkers() *devCluster {
-	dev := w.withRelease("14252be6").startWithRows(2, 2, "heartbeat_interval=500ms,repair_delay=5s")
-	for _, scheduler := range dev.getSchedulers() {
-		w.waitUntilSchedulersAreRestartable()
-		w.upgradeNode(scheduler)
-		waitUntilNodeIsReady(w.t, *scheduler)
-	}
-	w.waitForNewestCommandVersion()
-	w.runCommand("dataset create upgraded")
-	return dev
-}
-
 // publishAndKillWorkers returns the snapshot of revision 1, whose sequence the workers have stored.
 func (w workspace) publishAndKillWorkers(dev *devCluster) uint64 {
 	snapshot := w.putRows(100, 1)
@@ -71,9 +58,9 @@ func (w workspace) finishRecoveryWithoutNodes(dev *devCluster) (lostSnapshot uin
 	return lostSnapshot
 }
 
-func TestLateReleasedWorkersRevealARollback(t *testing.T) {
+func TestLateUpgradedWorkersRevealARollback(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithReleasedWorkers()
+	dev := w.startUpgradedCluster()
 	lostSnapshot := w.finishRecoveryWithoutNodes(dev)
 	w.startWorkers(dev)
 	w.acceptRollback(lostSnapshot)
@@ -81,7 +68,7 @@ func TestLateReleasedWorkersRevealARollback(t *testing.T) {
 
 func TestLateGatewayKeepsTheCorrectionThatARollbackHasLost(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithReleasedWorkers()
+	dev := w.startUpgradedCluster()
 	lostSnapshot, gateway := w.finishRecoveryWithoutNodes(dev), dev.getNode("gateway-1")
 	require.NoError(t, syscall.Kill(gateway.PID, syscall.SIGCONT))
 	w.waitUntilStatusNames(rollbackCause)
@@ -100,9 +87,9 @@ func TestLateGatewayKeepsTheCorrectionThatARollbackHasLost(t *testing.T) {
 	})
 }
 
-func TestReleasedWorkersRevealARollbackToTheTimeOfAFill(t *testing.T) {
+func TestUpgradedWorkersRevealARollbackToTheTimeOfAFill(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithReleasedWorkers()
+	dev := w.startUpgradedCluster()
 	w.runCommand("backup cluster.backup")
 	w.publishAndKillWorkers(dev)
 	killNode(t, dev.getNode("gateway-1"))
@@ -118,4 +105,12 @@ func TestReleasedWorkersRevealARollbackToTheTimeOfAFill(t *testing.T) {
 	w.recoverFromStore(dev, outdatedStore)
 	w.startWorkers(dev)
 	w.acceptRollback(lostSnapshot)
+}
+
+// startUpgradedCluster opens the directories of v0.4.0.
+func (w workspace) startUpgradedCluster() *devCluster {
+	w.withRelease("14252be6").startWithRows(2, 2, "heartbeat_interval=500ms,repair_delay=5s").stop(w.t, syscall.SIGTERM)
+	dev := w.startDev()
+	w.runCommand("dataset create upgraded")
+	return dev
 }

@@ -23,14 +23,18 @@ import (
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 )
 
-// getSchedulers returns pointers, so that startNode updates the process IDs of d.
-func (d *devCluster) getSchedulers() (schedulers []*node) {
-	for index := range d.Nodes {
-		if d.Nodes[index].Role == "scheduler" {
-			schedulers = append(schedulers, &d.Nodes[index])
+func (d *devCluster) getSchedulers() []*node { return d.getNodes("scheduler") }
+
+// getNodes returns pointers, in the order of roles, so that startNode updates the process IDs of d.
+func (d *devCluster) getNodes(roles ...string) (nodes []*node) {
+	for _, role := range roles {
+		for index := range d.Nodes {
+			if d.Nodes[index].Role == role {
+				nodes = append(nodes, &d.Nodes[index])
+			}
 		}
 	}
-	return schedulers
+	return nodes
 }
 
 // rebootSchedulers kills the schedulers, calls changeDisk, and starts them without their marks.

@@ -15,15 +15,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// lastRelease is the commit of v0.5.0.
+const lastRelease = "34961988"
+
+// releasesWithArchives are v0.4.0 and v0.5.0, which also have preconditions.
+var releasesWithArchives = []string{"14252be6", lastRelease}
+
 // releaseBuilders has each released commit.
 var releaseBuilders = map[string]func() (string, error){
 	"b376605": newReleaseBuilder("b376605"), "673dc45": newReleaseBuilder("673dc45"), "43b8777": newReleaseBuilder("43b8777"),
-	"14252be6": newReleaseBuilder("14252be6"),
+	"14252be6": newReleaseBuilder("14252be6"), lastRelease: newReleaseBuilder(lastRelease),
 }
 
 // newReleaseBuilder builds a commit once, from an archive, so that it needs no Git history:
 //
-//	git archive COMMIT go.mod go.sum cmd client router internal proto ':!*_test.go' ':!*.gob.gz' | gzip -9n
+//	git archive COMMIT go.mod go.sum cmd client router internal proto ':!*_test.go' ':!*/testdata/*' | gzip -9n
 func newReleaseBuilder(commit string) func() (string, error) {
 	return sync.OnceValues(func() (string, error) {
 		directory, err := os.MkdirTemp(filepath.Dir(binaryPath), "release-")
@@ -66,11 +72,20 @@ func (w workspace) rerunImportOfMovedObject(dev *devCluster) {
 
 func TestDirectoriesAndBackupOfTheReleaseOpenWhole(t *testing.T) {
 	for commit := range releaseBuilders {
-		t.Run(commit, func(t *testing.T) { openDirectoriesAndBackup(t, commit) })
+		t.Run(commit, func(t *testing.T) { openDirectoriesAndBackup(t, commit, "marks") })
 	}
 }
 
-func openDirectoriesAndBackup(t *testing.T, commit string) {
+func TestArchiveAndRunningDirectoriesOfTheReleaseOpenWhole(t *testing.T) {
+	for _, commit := range releasesWithArchives {
+		for _, loss := range []string{"nothing", "disks"} {
+			t.Run(commit+" lost "+loss, func(t *testing.T) { openDirectoriesAndBackup(t, commit, loss) })
+		}
+	}
+}
+
+// openDirectoriesAndBackup takes what the schedulers lose before the upgrade: "nothing", "marks" or "disks".
+func openDirectoriesAndBackup(t *testing.T, commit, loss string) {
 	w := newWorkspace(t)
 	release := w.withRelease(commit)
 	dev := release.startDev("--workers", "3", "--gateways", "1")
@@ -80,7 +95,7 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 	keyedPut := "chunk put events rows.jsonl --range 0:1000 --wait --idempotency-key job"
 	// The releases with preconditions need a base for a correction.
 	baseFlag := ""
-	if commit == "14252be6" {
+	if slices.Contains(releasesWithArchives, commit) {
 		baseFlag = " --force"
 	}
 	keyedPut += baseFlag
@@ -93,8 +108,14 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 	expected := release.listChunks()
 	dev.stop(t, syscall.SIGTERM)
 
-	// As after a reboot, no scheduler has its mark.
-	w.environment = append(w.environment, "RUNTIME_DIRECTORY="+t.TempDir())
+	if loss != "nothing" {
+		w.environment = append(w.environment, "RUNTIME_DIRECTORY="+t.TempDir())
+	}
+	for _, scheduler := range dev.getSchedulers() {
+		if loss == "disks" {
+			require.NoError(t, os.RemoveAll(scheduler.DataDirectory))
+		}
+	}
 	dev = w.startDev()
 	requireWhole := func() {
 		w.waitForNewestCommandVersion()

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,7 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
 )
 
-func TestLargeDamagedTableOfTheReleaseIsRefusedWithEitherWorker(t *testing.T) {
+func TestLargeDamagedTableOfTheReleaseIsRefused(t *testing.T) {
 	w := newWorkspace(t)
 	release := w.withRelease("14252be6")
 	dev := release.startDev("--workers", "1", "--gateways", "1")
@@ -24,14 +25,8 @@ func TestLargeDamagedTableOfTheReleaseIsRefusedWithEitherWorker(t *testing.T) {
 	release.runCommand("chunk put events damaged.zip --range 0:1 --wait")
 	require.Contains(t, release.runCommand("query events --table logs"), ":900}")
 
-	gateway, worker := dev.getNode("gateway-1"), dev.getNode("worker-1")
-	// Each restart of the gateway discards its verdicts.
-	for _, upgraded := range [][]*node{{&gateway}, {&worker, &gateway}} {
-		for _, target := range upgraded {
-			w.upgradeNode(target)
-			waitUntilNodeIsReady(t, *target)
-		}
-		assert.True(t, rows == w.runCommand("query events --table traces"), "the valid table differs")
-		assert.Contains(t, w.runFailingCommand("query events --table logs"), `file "logs.jsonl" differs from its checksum`)
-	}
+	dev.stop(t, syscall.SIGTERM)
+	w.startDev()
+	assert.True(t, rows == w.runCommand("query events --table traces"), "the valid table differs")
+	assert.Contains(t, w.runFailingCommand("query events --table logs"), `file "logs.jsonl" differs from its checksum`)
 }

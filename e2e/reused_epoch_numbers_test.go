@@ -16,7 +16,7 @@ func TestNumbersOfAReusedEpochCountAsLost(t *testing.T) {
 		"workers of this build": func(w workspace) *devCluster {
 			return w.startWithRows(2, 2, "heartbeat_interval=500ms,repair_delay=5s")
 		},
-		"workers of v0.4.0": workspace.startWithReleasedWorkers,
+		"directories of v0.4.0": workspace.startUpgradedCluster,
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)

@@ -63,22 +63,3 @@ func TestStalledCommandKeepsALaterCorrection(t *testing.T) {
 	finishCommands(second)
 	w.putChunk(0, 100, 4)
 }
-
-// Such a leader has no stamps, so it could not protect a later change.
-func TestReleasedLeaderRefusesEveryChangeOfThisClient(t *testing.T) {
-	for _, commit := range releasesWithoutStamps {
-		t.Run(commit, func(t *testing.T) {
-			w := newWorkspace(t)
-			dev := w.withRelease(commit).startWithRows(1, 1, "heartbeat_interval=2s")
-			w.writeFile("job.jsonl", buildRows(0, 100, 1))
-			w.writeFile("job.csv", w.buildManifest(dev, record{0, 2}, record{100, 0}))
-			for _, command := range []string{
-				"chunk put events job.jsonl --range 0:100", "chunk put events job.jsonl --range 0:100 --force", "chunk import events job.csv",
-				"chunk delete events --range 0:100", "chunk delete events --range 100:200", "change revert 1",
-			} {
-				assert.Contains(t, w.runFailingCommand("%s --wait", command), "upgrade the schedulers", command)
-			}
-			assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events"))
-		})
-	}
-}

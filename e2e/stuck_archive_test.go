@@ -48,6 +48,7 @@ func TestVersionedArchiveAtWhichTheReleaseHasStoppedIsRecovered(t *testing.T) {
 		}
 	}
 
+	w.upgradeRoles(dev, "origin", "worker", "gateway")
 	for _, scheduler := range dev.getSchedulers() {
 		scheduler.Command[0] = binaryPath
 	}

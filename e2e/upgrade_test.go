@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"syscall"
@@ -11,71 +12,76 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// replaceNodesUnderQueries restarts the nodes of each role in turn with this tree's binary,
-// as docs/deployment.md says, and requires revision 0 of 1,000 rows from every query.
-// afterRestart runs after each node is ready again.
-func (w workspace) replaceNodesUnderQueries(dev *devCluster, roles []string, afterRestart func(restarted node)) {
-	t := w.t
-	gateways, expected := dev.listNodes("gateway"), buildRows(0, 1000, 0)
-
+// queryLoad requires revision 0 of 1,000 rows from every query, until it is stopped.
+type queryLoad struct {
+	t *testing.T
 	// selected is the gateway that a load balancer would send to.
-	var selected atomic.Pointer[node]
-	var answerCount atomic.Int64
-	var isFinished atomic.Bool
-	selected.Store(&gateways[0])
-	load, loadContext := errgroup.WithContext(t.Context())
-	load.Go(func() error {
-		for ; !isFinished.Load() && loadContext.Err() == nil; time.Sleep(time.Millisecond) {
-			if rows, _, err := fetchRows(*selected.Load(), 1000); err != nil {
+	selected    atomic.Pointer[node]
+	answerCount atomic.Int64
+	isFinished  atomic.Bool
+	group       *errgroup.Group
+	ctx         context.Context
+}
+
+func startQueryLoad(t *testing.T, gateway node) *queryLoad {
+	l, expected := &queryLoad{t: t}, buildRows(0, 1000, 0)
+	l.selected.Store(&gateway)
+	l.group, l.ctx = errgroup.WithContext(t.Context())
+	l.group.Go(func() error {
+		for ; !l.isFinished.Load() && l.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			if rows, _, err := fetchRows(*l.selected.Load(), 1000); err != nil {
 				return err
 			} else if rows != expected {
 				return fmt.Errorf("an answer has %d bytes that differ from the expected %d", len(rows), len(expected))
 			}
-			answerCount.Add(1)
+			l.answerCount.Add(1)
 		}
 		return nil
 	})
-	waitForAnswers := func() {
-		target := answerCount.Load() + 2
-		waitUntil(t, "two queries are answered", func() bool {
-			if loadContext.Err() != nil {
-				require.NoError(t, load.Wait())
-			}
-			return answerCount.Load() >= target
-		})
-	}
-	restartNode := func(target node) {
-		waitForAnswers()
-		require.NoError(t, syscall.Kill(target.PID, syscall.SIGTERM))
-		waitUntil(t, target.Name+" exits", func() bool { return syscall.Kill(target.PID, 0) != nil })
-		waitForAnswers()
-		target.Command = append([]string{binaryPath}, target.Command[1:]...)
-		w.startNode(&target)
-		waitUntilNodeIsReady(t, target)
-		afterRestart(target)
-	}
+	return l
+}
 
-	for _, role := range roles {
-		for index, target := range dev.listNodes(role) {
-			switch role {
-			case "scheduler":
-				w.waitUntilSchedulersAreRestartable()
-				if w.getStatus().Leader == target.Name {
-					w.runCommand("leader transfer")
-				}
-			case "gateway":
-				selected.Store(&gateways[1-index])
-			}
-			restartNode(target)
+func (l *queryLoad) waitForAnswers() {
+	target := l.answerCount.Load() + 2
+	waitUntil(l.t, "two queries are answered", func() bool {
+		if l.ctx.Err() != nil {
+			require.NoError(l.t, l.group.Wait())
 		}
-	}
-	waitUntil(t, "every read is proven", func() bool {
-		waitForAnswers()
-		return w.areAllReadsProven()
+		return l.answerCount.Load() >= target
 	})
-	waitForAnswers()
-	isFinished.Store(true)
-	require.NoError(t, load.Wait())
+}
+
+func (l *queryLoad) stop() {
+	l.waitForAnswers()
+	l.isFinished.Store(true)
+	require.NoError(l.t, l.group.Wait())
+}
+
+// replaceNodes stops the targets together, starts this tree's binary in their place, and waits until they are ready.
+func (w workspace) replaceNodes(load *queryLoad, targets ...*node) {
+	load.waitForAnswers()
+	for _, target := range targets {
+		require.NoError(w.t, syscall.Kill(target.PID, syscall.SIGTERM))
+	}
+	for _, target := range targets {
+		waitUntil(w.t, target.Name+" exits", func() bool { return syscall.Kill(target.PID, 0) != nil })
+	}
+	load.waitForAnswers()
+	for _, target := range targets {
+		w.upgradeNode(target)
+	}
+	for _, target := range targets {
+		waitUntilNodeIsReady(w.t, *target)
+	}
+}
+
+// replaceGateways takes each of two gateways out of the load in turn.
+func (w workspace) replaceGateways(load *queryLoad, dev *devCluster) {
+	gateways := dev.getNodes("gateway")
+	for index, gateway := range gateways {
+		load.selected.Store(new(*gateways[1-index]))
+		w.replaceNodes(load, gateway)
+	}
 }
 
 func (w workspace) waitUntilSchedulersAreRestartable() {
@@ -90,14 +96,24 @@ func (w workspace) areAllReadsProven() bool {
 	return status["versions_without_root"] == 0.0
 }
 
-var documentedUpgradeOrder = []string{"origin", "gateway", "scheduler", "worker"}
-
 func TestRollingRestartFailsNoQuery(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "4", "--gateways", "2")
 	w.runCommand("dataset create events")
 	w.putRows(1000, 0)
-	w.replaceNodesUnderQueries(dev, documentedUpgradeOrder, func(node) {})
+	load := startQueryLoad(t, dev.getNode("gateway-1"))
+	for _, target := range dev.getNodes("origin", "worker") {
+		w.replaceNodes(load, target)
+	}
+	for _, scheduler := range dev.getSchedulers() {
+		w.waitUntilSchedulersAreRestartable()
+		if w.getStatus().Leader == scheduler.Name {
+			w.runCommand("leader transfer")
+		}
+		w.replaceNodes(load, scheduler)
+	}
+	w.replaceGateways(load, dev)
+	load.stop()
 	w.putRows(1000, 1)
 	require.Equal(t, buildRows(0, 1000, 1), w.runCommand("query events --from 0 --to 1000"))
 }

@@ -129,14 +129,6 @@ func startPathCluster(t *testing.T, path string, valid, invalid []sampleFile) pa
 		config.Settings["cycle"], worker.DownloadBudget, workerCount = "500ms", 2*pathPartSize, 8
 	case "adoption":
 		worker = newWorkerSpec("--adopt", c.getPath("objects"))
-	case "old workers":
-		releaseBinary := c.withRelease("43b8777").binary
-		config.GetCommandPrefix = func(role localcluster.Role) []string {
-			if role != localcluster.RoleWorker {
-				return nil
-			}
-			return []string{"sh", "-c", `shift; exec "$0" "$@"`, releaseBinary}
-		}
 	}
 	cluster, _ := c.openCluster(config)
 	for range workerCount {
@@ -198,7 +190,7 @@ func (c pathCluster) listDataset(name string) []chunk {
 func TestEveryPathRefusesEveryInvalidFile(t *testing.T) {
 	t.Parallel()
 	valid, invalid := buildSampleFiles(t)
-	for _, path := range []string{"put", "plain manifest", "complete manifest", "patch", "parts", "adoption", "move", "old workers"} {
+	for _, path := range []string{"put", "plain manifest", "complete manifest", "patch", "parts", "adoption", "move"} {
 		t.Run(path, func(t *testing.T) {
 			c := startPathCluster(t, path, valid, invalid)
 			for _, file := range invalid {
@@ -253,7 +245,7 @@ func TestEveryPathRefusesAFileThatContradictsItself(t *testing.T) {
 		{"table-checksum", format.Zip, damageValue(tables)},
 		{"concatenated-zip", format.Zip, tables + tables},
 	}
-	for _, path := range []string{"put", "plain manifest", "complete manifest", "patch", "parts", "adoption", "old workers"} {
+	for _, path := range []string{"put", "plain manifest", "complete manifest", "patch", "parts", "adoption"} {
 		t.Run(path, func(t *testing.T) {
 			c := startPathCluster(t, path, valid, invalid)
 			for _, file := range invalid {

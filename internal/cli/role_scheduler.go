@@ -42,6 +42,8 @@ An upload whose URL would lie inside the FORMER of a moved origin is refused.`,
 	flags.DurationVar(&config.S3.URLLifetime, "s3-url-lifetime", 0, "`DURATION` for which a presigned download URL is valid (default: 1h)")
 	addParsedFlag(flags, &config.S3.PartSize, parsePositiveSize, "s3-part-size", "", "`SIZE` above which an upload is multipart (default: 64MiB)")
 	addSettingsFlag(flags, &assignments, "setting `KEY=VALUE` of a new cluster; repeatable")
+	flags.BoolVar(&config.ForcesUpgrade, "force-upgrade", false,
+		"convert an earlier release's state even if under two thirds of its workers are upgraded")
 	markRequired(command, "credentials", "data-dir", "peers", "origin")
 	command.AddCommand(newVouchCommand())
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) (err error) {

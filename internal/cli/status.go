@@ -103,8 +103,6 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 		units.FormatSize(status.ListedBytes), units.FormatSize(status.RetiredBytes))
 	if parts := status.GetParts(); parts.GetEnabled() {
 		output.addField("parts", "%s served in parts; %s used, with retained parts", formatCount(int(parts.SplitChunks), "chunk"), units.FormatSize(parts.UsedBytes))
-	} else if parts.GetWaitingReason() != "" {
-		output.addField("parts", "%s", parts.WaitingReason)
 	}
 	output.addField("downloads", "%d", status.Downloads)
 	output.addField("paused", "%s", paused)

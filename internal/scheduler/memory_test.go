@@ -98,7 +98,7 @@ func TestReportsOfOneStreamReleaseTheirMemory(t *testing.T) {
 	c.startMembers(c.members...)
 	stream := c.openGatewayStream(c.members[0], "gateway", newHello())
 	for sequence := range uint64(60) {
-		require.NoError(t, sendGatewayReport(stream, &pb.GatewayReport{Sequence: sequence, UnreachableWorkers: make([]uint32, 50_000)}))
+		require.NoError(t, sendGatewayReport(stream, &pb.GatewayReport{Sequence: sequence, ProbeRequests: make([]uint32, 50_000)}))
 	}
 	require.NoError(t, stream.CloseSend())
 	require.ErrorIs(t, drainStream(stream.Receive), io.EOF)

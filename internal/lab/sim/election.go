@@ -185,7 +185,6 @@ func (l *replicatedLog) startScheduler(host *schedulerHost) {
 	p.core = p
 	p.scheduler = schedulercore.New(schedulercore.Config{
 		Session: max(1, s.random.Uint64()), ClusterID: clusterID, InitialSettings: s.settings, NewPlanner: s.options.NewPlanner,
-		GetCommonCommandVersion: s.options.GetCommonCommandVersion,
 	}, p.machine, p, p.readClock())
 	if host.isDiskEmpty && l.shared == nil {
 		p.replica, p.appliedCount = l.restoreReplica(l.committedCount), l.committedCount

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 )
 
@@ -108,15 +107,14 @@ events: [{at: 0s, action: crash_gateways, count: 300, duration: 1ms}]`)
 
 // measureChanges returns the seconds from each change's first attempt until every gateway serves it, in
 // ascending order. It uses the first seed that elects a leader at the origin's site.
-func measureChanges(t *testing.T, spec *scenario.Scenario, commandVersion uint32) map[scenario.Action][]float64 {
+func measureChanges(t *testing.T, spec *scenario.Scenario) map[scenario.Action][]float64 {
 	// The measured release had no parts and counted no rows, and its file origin attested each SHA-256.
 	spec.Parts, spec.AllowShrink, spec.OriginChecksums = false, true, scenario.ChecksumsSHA256
-	getCommandVersion := func() uint32 { return commandVersion }
 	errOtherLeader := errors.New("the leader is not at the origin's site")
 	for ; ; spec.Seed++ {
 		submittedAt, isUnserved := map[*trackedChange]time.Duration{}, map[*trackedChange]bool{}
 		seconds := map[scenario.Action][]float64{}
-		_, err := Run(t.Context(), spec, Options{MaxQueries: 1000, GetCommonCommandVersion: getCommandVersion, AfterStep: func(cluster Inspector) error {
+		_, err := Run(t.Context(), spec, Options{MaxQueries: 1000, AfterStep: func(cluster Inspector) error {
 			s := cluster.s
 			if s.log.getLeaderIndex() > 0 {
 				return errOtherLeader
@@ -147,19 +145,16 @@ func measureChanges(t *testing.T, spec *scenario.Scenario, commandVersion uint32
 
 // The expected times are those of journal/three-sites.md, on separate machines.
 func TestSimulatorPredictsTheThreeSiteRun(t *testing.T) {
-	t.Run("as measured", func(t *testing.T) { checkThreeSiteTimes(t, catalog.BaseCommandVersion, 0) })
 	// Gateways now get a publication after its PUT to the archive.
-	t.Run("command version 5", func(t *testing.T) {
-		checkThreeSiteTimes(t, 5, scenario.DefaultArchiveWriteTime/2)
-	})
+	checkThreeSiteTimes(t, scenario.DefaultArchiveWriteTime/2)
 }
 
-func checkThreeSiteTimes(t *testing.T, commandVersion uint32, addedTime time.Duration) {
+func checkThreeSiteTimes(t *testing.T, addedTime time.Duration) {
 	const tolerance = 0.2
 	editSpec := loadScenario(t, "sites/edits")
 	// A real edit first spent this time in `chunk put`.
 	editSpec.Events[0].At += 1500 * time.Millisecond
-	rewrites, edits := measureChanges(t, loadScenario(t, "sites/rewrites"), commandVersion), measureChanges(t, editSpec, commandVersion)
+	rewrites, edits := measureChanges(t, loadScenario(t, "sites/rewrites")), measureChanges(t, editSpec)
 	for name, test := range map[string]struct {
 		seconds       []float64
 		median, worst float64

@@ -68,8 +68,6 @@ type Options struct {
 	MaxMessageDelay time.Duration
 	// OmitsRoots submits changes as `chunk import` does, without blake3, so that the leader computes the roots.
 	OmitsRoots bool
-	// GetCommonCommandVersion is that of schedulercore.Config. Its first result is the version of the preloaded state.
-	GetCommonCommandVersion func() uint32
 	// Progress is called periodically during the measured period and the settling.
 	Progress func(elapsed, total time.Duration)
 	// AfterStep is called after every event. An error ends the run.

@@ -41,9 +41,6 @@ func (s *simulation) preloadCluster() error {
 	adviseHugePages(estimateHeapBytes(s.scenario))
 	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: placement.New(), versions: make([][]uint32, len(s.workers))}
 	initialize := &pb.Command{CommandVersion: catalog.MaxCommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
-	if s.options.GetCommonCommandVersion != nil {
-		initialize.CommandVersion = s.options.GetCommonCommandVersion()
-	}
 	for _, command := range []*pb.Command{initialize, s.buildDatasetCommand(p.state)} {
 		if err := p.state.Apply(0, command).Err; err != nil {
 			return err

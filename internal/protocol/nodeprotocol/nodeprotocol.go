@@ -17,9 +17,8 @@ const (
 	// MinProtocolVersion is the oldest version that this build accepts from a peer.
 	MinProtocolVersion = 1
 	// FeatureLevel identifies a release within ProtocolVersion: v0.4.0 and v0.5.0 send 3.
+	// A scheduler refuses a worker or gateway with a lower one.
 	FeatureLevel = 4
-	// MinFeatureLevel is the oldest level that a scheduler accepts from a worker or gateway.
-	MinFeatureLevel = 2
 	// PartsFeatureLevel is the first whose workers download parts, and whose gateways read them.
 	PartsFeatureLevel = 3
 	// MaxReportEntries limits each list of a worker report.

@@ -28,7 +28,6 @@ func TestReadTakesADetourOnlyWithoutAReachableReplica(t *testing.T) {
 	}
 	h.advanceTime(heartbeatInterval)
 	assert.Equal(t, []uint32{1, 2, 3}, h.getLastReport().ProbeRequests)
-	assert.Empty(t, h.getLastReport().UnreachableWorkers, "a leader of 43b8777 would count those against the workers")
 
 	h.ProbeFinished(2, true)
 	read = startRead(h.Selector(), h.Snapshot(), 1, h.now)

@@ -29,8 +29,8 @@ func NewJoinEffect(versionID uint64) *pb.CatalogEffect {
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_JoinParts{JoinParts: versionID}}
 }
 
-// ArePartsEnabled reports whether the switch for parts is committed.
-func (c *Catalog) ArePartsEnabled() bool { return c.arePartsEnabled }
+// ArePartsEnabled is false below command version 6, until the switch for parts is committed.
+func (c *Catalog) ArePartsEnabled() bool { return c.arePartsEnabled || c.commandVersion >= 6 }
 
 // WasCreatedWithParts is false if an earlier release initialized the cluster.
 func (c *Catalog) WasCreatedWithParts() bool { return c.wasCreatedWithParts }
@@ -100,7 +100,7 @@ func (c *Catalog) removeDetails(version Version) {
 
 func (c *Catalog) applySplitVersion(id uint64) error {
 	version := c.Version(id)
-	if !c.arePartsEnabled || version.IsZero() || !version.isUndecided() || len(version.PartSpecs()) == 0 {
+	if !c.ArePartsEnabled() || version.IsZero() || !version.isUndecided() || len(version.PartSpecs()) == 0 {
 		return Errorf(Conflict, "version %d is not an undecided version with descriptions of parts, or parts are not enabled", id)
 	}
 	var parts []Version

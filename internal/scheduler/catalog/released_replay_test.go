@@ -17,11 +17,11 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// firstFieldOfVersion5 is the lowest number of an effect or an operation kind that the release lacks.
-const firstFieldOfVersion5 = 500
+// recordedReleases are the commits of v0.4.0 and v0.5.0.
+var recordedReleases = []string{"14252be6", "34961988"}
 
-func readReleasedLogs(t *testing.T) (logs []*releasedLog) {
-	file, err := os.Open("testdata/14252be6.gob.zst")
+func readReleasedLogs(t *testing.T, commit string) (logs []*releasedLog) {
+	file, err := os.Open("testdata/" + commit + ".gob.zst")
 	require.NoError(t, err)
 	defer file.Close()
 	reader, err := zstd.NewReader(file)
@@ -39,10 +39,16 @@ func (log *releasedLog) decodeInput(t *testing.T, step releasedStep) (input prot
 	return input
 }
 
-// If this test fails, schedulers of two releases diverge, or a recovery drops an acknowledged change.
+// If this test fails, an upgraded scheduler replays its log to another state, or a recovery drops an acknowledged change.
 // The recording never changes for that: a new rule belongs where the leader resolves or plans.
-func TestLogsAndArchivesOfCommandVersion4GiveTheRecordedResults(t *testing.T) {
-	for logIndex, log := range readReleasedLogs(t) {
+func TestLogsAndArchivesOfReleasesGiveTheRecordedResults(t *testing.T) {
+	for _, commit := range recordedReleases {
+		t.Run(commit, func(t *testing.T) { replayReleasedLogs(t, commit) })
+	}
+}
+
+func replayReleasedLogs(t *testing.T, commit string) {
+	for logIndex, log := range readReleasedLogs(t, commit) {
 		t.Run(fmt.Sprint(logIndex), func(t *testing.T) {
 			t.Parallel()
 			runner, err := loadRunner(log, log.Checkpoint)
@@ -64,7 +70,7 @@ func TestLogsAndArchivesOfCommandVersion4GiveTheRecordedResults(t *testing.T) {
 func TestRecordedLogsApplyEveryEffectAndOperation(t *testing.T) {
 	appliedEffects, appliedKinds := map[protoreflect.Name]bool{}, map[pb.OperationKind]bool{}
 	effects := (&pb.CatalogEffect{}).ProtoReflect().Descriptor().Oneofs().Get(0)
-	for _, log := range readReleasedLogs(t) {
+	for _, log := range slices.Concat(readReleasedLogs(t, recordedReleases[0]), readReleasedLogs(t, recordedReleases[1])) {
 		for _, encoded := range log.Records {
 			record := &pb.CatalogRecord{}
 			require.NoError(t, proto.Unmarshal(encoded, record))
@@ -85,13 +91,9 @@ func TestRecordedLogsApplyEveryEffectAndOperation(t *testing.T) {
 			}
 		}
 	}
-	for index := range effects.Fields().Len() {
-		name := effects.Fields().Get(index).Name()
-		assert.Equal(t, effects.Fields().Get(index).Number() < firstFieldOfVersion5, appliedEffects[name], name)
-	}
-	for kind, name := range pb.OperationKind_name {
-		assert.True(t, kind == 0 || kind >= firstFieldOfVersion5 || appliedKinds[pb.OperationKind(kind)], name)
-	}
+	// These are the sizes of the oneof and of the enum, without its zero, in v0.5.0.
+	assert.Len(t, appliedEffects, 40)
+	assert.Len(t, appliedKinds, 37)
 }
 
 func TestReplayFailsIfARecordedSuccessIsRefused(t *testing.T) {

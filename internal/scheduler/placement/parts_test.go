@@ -248,7 +248,6 @@ func TestOnlyValidAndBoundedDescriptionsAllowASplit(t *testing.T) {
 func TestChunkWithoutAFormatKeepsItsPartsOnlyIfItIsOpaque(t *testing.T) {
 	for _, detected := range []pb.ChunkFormat{pb.ChunkFormat_CHUNK_FORMAT_OPAQUE, pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES} {
 		f := placementtest.New(t, nil)
-		f.RunCycle(&pb.Operation{Kind: placement.OpEnableParts})
 		chunk := f.NewChunk(0, 9, 30)
 		chunk.Format = pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
 		version := splitAddition(f, f.Put(placementtest.AddParts(chunk, 3)))

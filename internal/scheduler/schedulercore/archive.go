@@ -201,7 +201,7 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 	}
 	if result.AdoptedURL != "" {
 		effect := catalog.NewArchiveEffect(result.AdoptedURL)
-		effect.GetSetArchive().InheritsUploads = result.LacksPointer && c.state.CommandVersion() >= 5
+		effect.GetSetArchive().InheritsUploads = result.LacksPointer
 		command := placement.NewEffectCommand(effect)
 		command.ArchivedSequence, progress.proposedURL = result.AdoptedSequence, result.AdoptedURL
 		c.output.Propose(command)

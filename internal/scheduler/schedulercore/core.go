@@ -5,8 +5,8 @@
 // barriers. The driver must:
 //
 //  1. apply each committed command to the Machine, and pass the result to Committed;
-//  2. call BecomeLeader once the Machine has every command of earlier terms, and
-//     StepDown when leadership or a proposal is lost;
+//  2. call BecomeLeader once the Machine has every command of earlier terms and the newest
+//     command version, and StepDown when leadership or a proposal is lost;
 //  3. call Tick at NextDeadline, which any event can move;
 //  4. serialize all calls, with a monotonic time.
 package schedulercore
@@ -94,9 +94,6 @@ type Config struct {
 	OnLostCommits func()
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
 	ReadWallClock func() time.Time
-	// GetCommonCommandVersion returns the lowest of the newest versions that the three schedulers
-	// announce, or zero if one is unknown. Nil means that all have this release.
-	GetCommonCommandVersion func() uint32
 	// NewPlanner is called at the start of each term. Nil selects planner.New.
 	NewPlanner func(current *placement.State, now time.Duration) Planner
 }
@@ -180,7 +177,6 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 		if commit.SettingsChanged {
 			c.closeStreams(c.checkRevocation)
 		}
-		c.closeOldGateways(commit.Records)
 		c.pushAssignments(commit)
 		c.pushDelta(commit)
 	}
@@ -208,7 +204,7 @@ func (c *Core) BecomeLeader(term uint64, now time.Duration) {
 	c.leader.planner.ResumeTimers(c.timers)
 	if c.state.ClusterID() == "" {
 		initialize := &pb.Initialize{ClusterId: c.config.ClusterID, Settings: c.config.InitialSettings.ToProto()}
-		c.output.Propose(&pb.Command{CommandVersion: c.getCommonCommandVersion(), Command: &pb.Command_Initialize{Initialize: initialize}})
+		c.output.Propose(&pb.Command{CommandVersion: catalog.MaxCommandVersion, Command: &pb.Command_Initialize{Initialize: initialize}})
 	}
 }
 

@@ -56,11 +56,6 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	step.MassFailure = l.isMassFailure(now) || l.awaitsInventories(now)
 	// The first publication would end the wait for a restore, and a change can precede the first refused node.
 	step.WithholdsPublications = l.core.isUnpublishedAndAwaitingRestore(now)
-	if l.isPartsSwitchDue(now) {
-		// The planner would start whole copies of what it can split in the next cycle.
-		step.Add(&pb.Operation{Kind: placement.OpEnableParts})
-		return step
-	}
 	// It takes the whole step, so it leaves urgent ones to the planner.
 	if l.extraCycleAt == timeline.Never && l.areVerdictsCurrent(now) && l.collector.PlanExpiredCopies(step) {
 		return step

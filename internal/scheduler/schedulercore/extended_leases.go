@@ -13,9 +13,6 @@ import (
 // This file lets votes outlast a gap in an outage of the archive, in which no leader has the proof to grant a new lease.
 // Such a lease lasts as long as a gateway's. A publication waits until half of the committee has its record or no such lease.
 
-// extendedLeaseVersion is the first command version of which every leader waits for that.
-const extendedLeaseVersion = 5
-
 func hasExtendedLease(witness *pb.WitnessReport) bool {
 	return witness.GetExtendedLeaseNanoseconds() > 0
 }
@@ -23,7 +20,7 @@ func hasExtendedLease(witness *pb.WitnessReport) bool {
 // extendLeases takes a periodic barrier that requests votes. One slow answer is no outage.
 func (l *leader) extendLeases(barrier *pb.Barrier, now time.Duration) {
 	isOutage := l.archive.failure != nil || l.archive.request != nil && now-l.archive.requestedAt > 2*l.settings.HeartbeatInterval
-	if isOutage && !l.isFenced(now) && l.state.CommandVersion() >= extendedLeaseVersion {
+	if isOutage && !l.isFenced(now) {
 		barrier.ExtendedLeaseNanoseconds, l.fence.extendedAt = int64(l.settings.GraceWindow), now
 	}
 }

@@ -187,13 +187,6 @@ func TestExtendedLeasesOfHalfProveNoRewoundLeader(t *testing.T) {
 	assert.Zero(t, h.getAcknowledged())
 }
 
-func TestNoLeaseIsExtendedWhileTheLastReleaseCanLead(t *testing.T) {
-	h := newHarnessAtBaseVersion(t)
-	h.beginArchiveOutage()
-	require.EqualValues(t, catalog.BaseCommandVersion, h.machine.State().CommandVersion())
-	assert.Zero(t, h.workers[0].extendedLeaseExpiresAt)
-}
-
 func TestOneWaiverLastsForTheChurnOfAnArchiveOutage(t *testing.T) {
 	h := newHarness(t, 4)
 	h.beginArchiveOutage()

@@ -22,11 +22,10 @@ func TestRevokedOperatorTakesNoNameThatAnotherHasEnrolled(t *testing.T) {
 		h.apply(placement.NewEffectCommand(catalog.NewClaimEffect(&pb.ClaimInvitation{Id: "bob", Worker: name})))
 	}
 	h.restartInEpoch(0, 0)
-	h.workers[0].findings.Spec = &pb.WorkerSpec{FeatureLevel: nodeprotocol.MinFeatureLevel}
 	h.runFor(5 * time.Second)
 	h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect(nodeprotocol.FormatRevokedOperator("bob"))))
 	h.runFor(2 * h.machine.State().Settings().HeartbeatInterval)
-	require.True(t, h.machine.State().IsRevoked("bob.first"))
+	require.Contains(t, h.workers[0].lastAssignment.GetRevokedNodes(), nodeprotocol.FormatRevokedOperator("bob"))
 	assert.False(t, h.machine.State().IsRevoked("worker-1"))
 }
 

@@ -130,13 +130,10 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	tracker.site, tracker.relayAddress = truncateMessage(report.GetSite()), parseRelayAddress(report.GetRelayAddress())
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported, tracker.transferNumber, tracker.oldestReadable = true, report.GetTransferNumber(), report.GetOldestReadable()
-	if report.GetLacksParts() {
-		l.oldGateway = oldGatewayTimer{wasSeen: true, seenAt: now}
-	}
 	l.observeGatewayLease(tracker, report.GetBarrierRequested(), now)
 	// A recovery reassigns the IDs of workers.
 	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
-		l.requestProbes(tracker, slices.Concat(report.GetProbeRequests(), report.GetUnreachableWorkers()), now)
+		l.requestProbes(tracker, report.GetProbeRequests(), now)
 		l.receiveGatewayFaults(tracker, report, now)
 	}
 	l.planner.ObserveReads(report, now)

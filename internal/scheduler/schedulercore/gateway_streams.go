@@ -26,8 +26,6 @@ type gatewayStream struct {
 	offer *pb.SnapshotOffer
 	// reportedNumber is the applied number of the last report.
 	reportedNumber uint64
-	// lacksParts is as in pb.GatewayReport.
-	lacksParts bool
 }
 
 // OpenGatewayStream accepts the stream of an authenticated gateway, or returns a *catalog.Error.
@@ -37,10 +35,6 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 		return err
 	}
 	if err := c.CheckNotAwaitingRestore(now); err != nil && hello.GetClusterId() == "" {
-		return err
-	}
-	lacksParts := hello.GetFeatureLevel() < nodeprotocol.PartsFeatureLevel
-	if err := c.checkPartsSupport(name, lacksParts); err != nil {
 		return err
 	}
 	if count := len(c.gateways.byName[name]); count >= maxGatewayStreams || count >= maxGatewayStreamsAtStart && hello.GetApplied() == 0 {
@@ -54,7 +48,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil
 	}
-	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, lacksParts: lacksParts, offer: hello.GetOffer()}
+	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, offer: hello.GetOffer()}
 	// Only the first report has the gateway's sequence.
 	stream.mayRevealRollback = hello.GetApplied() != 0 && c.findRollback(hello.GetApplied(), math.MaxUint64) != 0
 	c.gateways.add(stream)
@@ -62,21 +56,21 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	return nil
 }
 
-// ReceiveGatewayReport takes ownership of the report, sets its name and lacks_parts, and removes the tag of its archived_sequence.
+// ReceiveGatewayReport takes ownership of the report, sets its name, and removes the tag of its archived_sequence.
 func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now time.Duration) {
 	const maxListEntries = 1 << 16
 	stream := c.gateways.byID[id]
 	if stream == nil {
 		return
 	}
-	longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers()), len(report.GetWorkerFaults()), len(report.GetUnansweredReads()),
+	longest := max(len(report.GetHotVersions()), len(report.GetWorkerFaults()), len(report.GetUnansweredReads()),
 		len(report.GetFailedTestReads()), len(report.GetOutvotedWorkers()),
 		len(report.GetUnservedVersions()), len(report.GetProbeRequests()))
 	if longest > maxListEntries {
 		c.closeStream(id, catalog.Errorf(catalog.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
 		return
 	}
-	report.Name, report.LacksParts = stream.name, stream.lacksParts
+	report.Name = stream.name
 	report.ArchivedSequence = c.discountLostSequence(decodeSequence(report.GetArchivedSequence()))
 	stream.addReport(c.forwarder.sequence, report.GetSequence())
 	lastChange := c.getReleasedChange()

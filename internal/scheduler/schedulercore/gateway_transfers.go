@@ -43,9 +43,7 @@ func (c *Core) synchronizeGateway(stream *gatewayStream) {
 		c.output.SendSnapshot(stream.id, full, 0)
 		deltas, _, _ = c.machine.findDeltas(full.Number())
 	}
-	if stream.lacksParts && slices.ContainsFunc(deltas, func(delta []byte) bool { return len(delta) > MaxUpdateBytes }) {
-		c.output.SendSnapshot(stream.id, c.selectSharedSnapshot(c.state.Number()), 0)
-	} else if len(deltas) > 0 {
+	if len(deltas) > 0 {
 		c.output.SendDeltas(stream.id, deltas)
 	}
 	c.pushJoins(stream)
@@ -125,8 +123,7 @@ func (c *Core) pushDelta(commit *Commit) {
 			c.synchronizeGateway(stream)
 		case commit.encodedDelta != nil && len(commit.encodedDelta) <= MaxUpdateBytes:
 			c.output.SendToGateway(stream.id, update)
-		case commit.encodedDelta == nil || stream.lacksParts:
-			// A gateway of v0.3.0 joins no fragments.
+		case commit.encodedDelta == nil:
 			c.output.SendSnapshot(stream.id, c.selectSharedSnapshot(c.state.Number()), 0)
 		default:
 			c.output.SendDeltas(stream.id, [][]byte{commit.encodedDelta})

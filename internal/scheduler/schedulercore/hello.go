@@ -38,8 +38,8 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	case hello.GetProtocolVersion() < nodeprotocol.MinProtocolVersion:
 		return nil, catalog.Errorf(catalog.Conflict, "node %q is too old: it speaks protocol version %d, and the scheduler needs at least %d",
 			name, hello.GetProtocolVersion(), nodeprotocol.MinProtocolVersion)
-	case hello.GetFeatureLevel() < nodeprotocol.MinFeatureLevel:
-		return nil, catalog.Errorf(catalog.Conflict, "the release of node %q is older than v0.3.0: upgrade it, and keep its data directory", name)
+	case hello.GetFeatureLevel() < nodeprotocol.FeatureLevel:
+		return nil, c.refuseOutdatedNode(name, isGateway, hello, now)
 	}
 	if err := c.checkRevocation(name); err != nil {
 		return nil, err

@@ -194,24 +194,21 @@ func TestEmptyClusterStopsAGatewayThatConnectedFirst(t *testing.T) {
 }
 
 func TestNewGatewayNeverServesTheEmptyCluster(t *testing.T) {
-	for _, featureLevel := range []uint32{nodeprotocol.MinFeatureLevel, nodeprotocol.FeatureLevel} {
-		h := newHarness(t, 0)
-		hello := newHello(0)
-		hello.FeatureLevel = featureLevel
-		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
-		h.runFor(time.Second)
-		require.Error(t, h.core.OpenWorkerStream(0, "worker", "worker", newForeignHello(false), h.now))
-		// A gateway answers no query from it: TestGatewayAnswersNoQueryUntilTheClusterHasADataset.
-		assert.NotEmpty(t, h.fullSnapshots)
-		require.ErrorContains(t, h.closed[gatewayStream], "restore that cluster's backup")
+	h := newHarness(t, 0)
+	hello := newHello(0)
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+	h.runFor(time.Second)
+	require.Error(t, h.core.OpenWorkerStream(0, "worker", "worker", newForeignHello(false), h.now))
+	// A gateway answers no query from it: TestGatewayAnswersNoQueryUntilTheClusterHasADataset.
+	assert.NotEmpty(t, h.fullSnapshots)
+	require.ErrorContains(t, h.closed[gatewayStream], "restore that cluster's backup")
 
-		hello.ClusterId, h.gatewayUpdates, h.fullSnapshots = "cluster", nil, nil
-		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
-		h.commitNumber()
-		h.runFor(10 * time.Second)
-		assert.Len(t, h.gatewayUpdates, 1, "level %d must get only its Welcome", featureLevel)
-		assert.Empty(t, h.fullSnapshots)
-	}
+	hello.ClusterId, h.gatewayUpdates, h.fullSnapshots = "cluster", nil, nil
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+	h.commitNumber()
+	h.runFor(10 * time.Second)
+	assert.Len(t, h.gatewayUpdates, 1, "it must get only its Welcome")
+	assert.Empty(t, h.fullSnapshots)
 }
 
 func (h *harness) reportFromGateway(applied uint64) {
@@ -222,9 +219,9 @@ func (h *harness) reportFromGateway(applied uint64) {
 	h.runFor(3 * time.Second)
 }
 
-func TestNodesBelowTheMinimumFeatureLevelAreRefused(t *testing.T) {
+func TestNodesOfEarlierReleasesAreRefused(t *testing.T) {
 	h, hello := newHarness(t, 0), newHello(0)
-	for hello.FeatureLevel = range uint32(nodeprotocol.MinFeatureLevel) {
+	for hello.FeatureLevel = range uint32(nodeprotocol.FeatureLevel) {
 		assert.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now), "upgrade it")
 		assert.ErrorContains(t, h.core.OpenWorkerStream(0, "worker", "worker", hello, h.now), "upgrade it")
 	}

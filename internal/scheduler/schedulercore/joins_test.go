@@ -42,7 +42,6 @@ func TestGatewaysLearnOfEachJoinerWithAnEngine(t *testing.T) {
 			runCycle(f.NewOperation(kind, version, worker))
 		}
 	}
-	runCycle(&pb.Operation{Kind: placement.OpEnableParts})
 	h.submitChunkWithParts()
 	change := f.PendingChange(f.Catalog().LastChange())
 	version := change.Adds()[0]

@@ -42,7 +42,6 @@ type leader struct {
 	witnesses witnessTable
 
 	formerInterval formerInterval
-	oldGateway     oldGatewayTimer
 
 	grace      gracePeriod
 	lastTickAt time.Duration
@@ -62,8 +61,6 @@ type leader struct {
 	isCycleInFlight bool
 	// isNodeReportProposed means that this term has proposed catalog.NewNodeReportEffect.
 	isNodeReportProposed bool
-	// proposedCommandVersion is zero unless this term has proposed a raise.
-	proposedCommandVersion uint32
 	// usageCommands are the unproposed closings of the usageClosingPeriod that starts at usagePeriod.
 	usageCommands []*pb.Command
 	usagePeriod   time.Duration
@@ -99,7 +96,6 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l.resumeRollbackClaims(core.timers)
 	l.archive = newArchiveProgress(current, now)
 	l.timelines, l.lastSubmittedChange = newTimelineTable(), current.Catalog().LastChange()
-	l.oldGateway = resumeOldGatewayTimer(core, now)
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)
 	l.extendGrace(now)
@@ -138,7 +134,6 @@ func (l *leader) tick(now time.Duration) {
 		l.fence.reportsCountAt = now + l.settings.HeartbeatInterval
 	}
 	l.lastTickAt = now
-	l.raiseCommandVersion()
 	l.expireSources(now)
 	l.renewFormerIntervalNodes(now)
 	l.sendDueArchiveRequest(now)
@@ -172,7 +167,6 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		barrier.TransferNumbers = l.gateways.listTransferNumbers()
 		l.commitTimers(barrier, now)
 		l.updateRoster(now)
-		l.revokeInvitedNames()
 		l.closeDueUsage()
 		l.recordNodeReport()
 		l.recordIssuedNumbers()

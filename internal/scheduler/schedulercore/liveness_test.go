@@ -114,7 +114,7 @@ func TestFailoverDoesNotRestartRepairDelay(t *testing.T) {
 // reportUnreachable reports the worker as unreachable from the only gateway, for a duration.
 func (h *harness) reportUnreachable(index int, applied uint64, duration time.Duration) {
 	for range duration / time.Second {
-		report := &pb.GatewayReport{Name: "gateway", Applied: applied, UnreachableWorkers: []uint32{h.getRecord(index).ID()}}
+		report := &pb.GatewayReport{Name: "gateway", Applied: applied, ProbeRequests: []uint32{h.getRecord(index).ID()}}
 		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
 		h.runFor(time.Second)
 	}

@@ -9,25 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// newHarnessAtBaseVersion has three workers, and stays at catalog.BaseCommandVersion.
-func newHarnessAtBaseVersion(t *testing.T) *harness {
-	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New()), closed: map[schedulercore.StreamID]error{}}
-	h.core = schedulercore.New(schedulercore.Config{
-		Session: 1, ClusterID: "cluster", NewPlanner: h.newPlanner, ReadWallClock: h.readWallClock,
-		GetCommonCommandVersion: func() uint32 { return catalog.BaseCommandVersion },
-	}, h.machine, h, 0)
-	h.core.BecomeLeader(1, 0)
-	h.runFor(time.Second)
-	h.addWorkers(3)
-	require.EqualValues(t, catalog.BaseCommandVersion, h.machine.State().CommandVersion())
-	return h
-}
 
 // stopWorkers returns the sequence that the workers store. The harness would carry a pending batch of reports into the next epoch.
 func (h *harness) stopWorkers() uint64 {
@@ -160,20 +143,19 @@ func TestSequenceFromBeforeAFillStopsNoRecovery(t *testing.T) {
 
 func TestSequenceFromAfterAFillRevealsARollback(t *testing.T) {
 	for _, nodeKind := range []string{"worker", "gateway"} {
-		for _, h := range []*harness{newHarness(t, 3), newHarnessAtBaseVersion(t)} {
-			h.finishFill(h.encodeBackup(), 65, 1e6)
-			archived := h.encodeBackup()
-			h.commitRecords(10)
-			gatewaySequence, number := h.readGatewaySequence(), h.machine.State().Number()
-			workerSequence := h.stopWorkers()
-			h.beginEpochAt(archived, 66, 2e6, false)
-			if nodeKind == "gateway" {
-				h.reportGatewaySequence(number, gatewaySequence)
-			} else {
-				h.restartWithoutProof(3, 65, workerSequence)
-			}
-			h.requireWaitForLongerArchive()
+		h := newHarness(t, 3)
+		h.finishFill(h.encodeBackup(), 65, 1e6)
+		archived := h.encodeBackup()
+		h.commitRecords(10)
+		gatewaySequence, number := h.readGatewaySequence(), h.machine.State().Number()
+		workerSequence := h.stopWorkers()
+		h.beginEpochAt(archived, 66, 2e6, false)
+		if nodeKind == "gateway" {
+			h.reportGatewaySequence(number, gatewaySequence)
+		} else {
+			h.restartWithoutProof(3, 65, workerSequence)
 		}
+		h.requireWaitForLongerArchive()
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 func (c *Core) getPartSize() int64 {
 	var budgets []float64
 	for worker := range c.state.Workers() {
-		if worker.IsMember() && worker.SupportsParts() {
+		if worker.IsMember() {
 			budgets = append(budgets, worker.Spec().GetDownloadBudget())
 		}
 	}
@@ -29,8 +29,8 @@ func getRetiredBytes(usage *placement.Usage) int64 {
 	return usage.Bytes[placement.Retired] + usage.Bytes[placement.Dropping] - usage.RetiredPartSize
 }
 
-func (l *leader) describeParts(now time.Duration) *pb.PartsStatus {
-	status := &pb.PartsStatus{Enabled: l.state.Catalog().ArePartsEnabled(), WaitingReason: l.explainPartsSwitch(now), UsedBytes: l.state.PartCharges()}
+func (l *leader) describeParts() *pb.PartsStatus {
+	status := &pb.PartsStatus{Enabled: true, UsedBytes: l.state.PartCharges()}
 	for version := range l.state.SplitVersions() {
 		status.SplitChunks++
 		if version.Object() == catalog.ObjectWrong {

@@ -94,8 +94,7 @@ func (l *leader) addRouteOperation(step *planner.Step, tracker *workerTracker) {
 func (l *leader) observeTunnels(tracker *workerTracker, addresses []string, now time.Duration) {
 	r, route := &tracker.reachability, tracker.getRoute()
 	var tunnels []*pb.Relay
-	// A gateway of v0.3.0 could not read the replicas of a worker that becomes relayed.
-	if route != nil && (len(route.GetRelays()) > 0 || !l.hasOldGateway()) {
+	if route != nil {
 		for _, address := range addresses[:min(len(addresses), nodeprotocol.TunnelCount)] {
 			relay := nodeprotocol.FindRelay(l.core.relays.GetRelays(), address)
 			if relay == nil {

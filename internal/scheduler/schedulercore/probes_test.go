@@ -81,19 +81,6 @@ func TestWorkerCountsOnlyWhileItHasAPath(t *testing.T) {
 	assert.Equal(t, h.getRecord(0).Spec().GetAddress(), h.getRecord(0).ToRouting().GetAddress())
 }
 
-func TestWorkerIsNotRelayedWhileAGatewayCannotUseRelays(t *testing.T) {
-	h := newHarness(t, 4)
-	h.restartBehindNAT().tunnels = []string{"relay-0:1"}
-	h.workers[0].isSilent = true
-	markOld := func(report *pb.GatewayReport) { report.LacksParts = report.GetName() == "relay-2" }
-	h.runWithRelays(time.Second, markOld)
-	h.workers[0].isSilent = false
-	h.runWithRelays(20*time.Second, markOld)
-	require.False(t, h.getRecord(0).IsEligible())
-	h.runWithRelays(12*time.Second, nil)
-	assert.True(t, h.getRecord(0).IsEligible())
-}
-
 func TestReportedWorkerIsAskedForTunnelsOnlyIfRelaysCannotReachIt(t *testing.T) {
 	h := newHarness(t, 4)
 	h.runWithRelays(4*time.Second, nil)

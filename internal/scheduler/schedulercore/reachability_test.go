@@ -33,7 +33,7 @@ func (h *harness) reportFromGateways(reporterCount, gatewayCount, workerCount in
 		for gatewayIndex := range gatewayCount {
 			report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", gatewayIndex), Applied: h.machine.State().Number()}
 			for index := 0; index < workerCount && gatewayIndex < reporterCount; index++ {
-				report.UnreachableWorkers = append(report.UnreachableWorkers, h.getRecord(index).ID())
+				report.ProbeRequests = append(report.ProbeRequests, h.getRecord(index).ID())
 			}
 			batch.Gateways = append(batch.Gateways, report)
 		}
@@ -117,24 +117,19 @@ func TestGatewayNameReportsAWorkerOnlyIfMostOfItsProcessesDo(t *testing.T) {
 }
 
 func TestReportOfMostWorkersCountsOnlyWhereTheSchedulersProbeFails(t *testing.T) {
-	for _, isProbeRequest := range []bool{false, true} {
-		h := newHarness(t, 12)
-		var workerIDs []uint32
-		for index, worker := range h.workers {
-			worker.isUnreachable = index < 9
-			workerIDs = append(workerIDs, h.getRecord(index).ID())
-		}
-		for range 15 {
-			report := &pb.GatewayReport{Name: "gateway", Applied: h.machine.State().Number(), UnreachableWorkers: workerIDs}
-			if isProbeRequest {
-				report.UnreachableWorkers, report.ProbeRequests = nil, workerIDs
-			}
-			h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
-			h.runFor(time.Second)
-		}
-		for index, worker := range h.workers {
-			assert.Equal(t, worker.isUnreachable, h.getRecord(index).Liveness() == placement.Suspect, "%s, isProbeRequest=%t", worker.name, isProbeRequest)
-		}
+	h := newHarness(t, 12)
+	var workerIDs []uint32
+	for index, worker := range h.workers {
+		worker.isUnreachable = index < 9
+		workerIDs = append(workerIDs, h.getRecord(index).ID())
+	}
+	for range 15 {
+		report := &pb.GatewayReport{Name: "gateway", Applied: h.machine.State().Number(), ProbeRequests: workerIDs}
+		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
+		h.runFor(time.Second)
+	}
+	for index, worker := range h.workers {
+		assert.Equal(t, worker.isUnreachable, h.getRecord(index).Liveness() == placement.Suspect, worker.name)
 	}
 }
 
@@ -178,7 +173,7 @@ func TestMinoritySiteKeepsAWorkerThatServesIt(t *testing.T) {
 		for index, site := range []string{"east", "east", "east", "west", "west"} {
 			report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Site: site, Applied: h.machine.State().Number()}
 			if site == "east" {
-				report.UnreachableWorkers = workerIDs[:4]
+				report.ProbeRequests = workerIDs[:4]
 			} else {
 				report.ProbeRequests = workerIDs[4:]
 			}

@@ -28,7 +28,6 @@ func startRecoveryOfSplitChunk(t *testing.T) (h *harness, partIDs []uint64) {
 	runCycle := func(operations ...*pb.Operation) {
 		h.apply(&pb.Command{ArchivedSequence: f.Catalog().Sequence(), Command: &pb.Command_Cycle{Cycle: &pb.Cycle{Term: 1, Base: f.Number(), Operations: operations}}})
 	}
-	runCycle(&pb.Operation{Kind: placement.OpEnableParts})
 	h.submitChunkWithParts()
 	changeID := f.Catalog().LastChange()
 	runCycle(&pb.Operation{Kind: placement.OpStartChange, Change: changeID}, &pb.Operation{Kind: placement.OpSplitVersion, Version: 1})
@@ -191,21 +190,6 @@ func TestRecoveryStartsNoFinishedMigration(t *testing.T) {
 	h.recoverFromArchive()
 	restartAdoptingWorkers()
 	assert.True(t, h.machine.State().Settings().Migrating, "an unfinished migration continues")
-}
-
-func TestWorkerOfV030LearnsEveryNameOfARevokedOperator(t *testing.T) {
-	h := newHarness(t, 2)
-	for _, operator := range []string{"alice", "bob"} {
-		h.apply(placement.NewEffectCommand(catalog.NewInvitationEffect(&pb.Invitation{Id: operator, Operator: operator, Uses: 1})))
-		h.apply(placement.NewEffectCommand(catalog.NewClaimEffect(&pb.ClaimInvitation{Id: operator, Worker: operator + ".first"})))
-	}
-	h.restartInEpoch(0, 0)
-	h.workers[0].findings.Spec = &pb.WorkerSpec{FeatureLevel: nodeprotocol.MinFeatureLevel}
-	h.runFor(5 * time.Second)
-	h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect(nodeprotocol.FormatRevokedOperator("bob"))))
-	h.runFor(2 * h.machine.State().Settings().HeartbeatInterval)
-	assert.Contains(t, h.workers[0].lastAssignment.GetRevokedNodes(), "bob.first")
-	assert.False(t, h.machine.State().IsRevoked("alice.first"))
 }
 
 func TestGatewaysLearnOfWholeCopiesWhosePartsAreLost(t *testing.T) {

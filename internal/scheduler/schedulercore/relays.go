@@ -58,8 +58,3 @@ func (c *Core) takeUnsentRelays(stream *streamHeader) *pb.RelayList {
 	stream.sentRelays = c.relays
 	return c.relays
 }
-
-// hasOldGateway reports whether a gateway in contact cannot read through relays.
-func (l *leader) hasOldGateway() bool {
-	return l.oldGateway.wasSeen && l.lastTickAt-l.oldGateway.seenAt < l.settings.SilenceTimeout()
-}

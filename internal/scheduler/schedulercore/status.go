@@ -30,7 +30,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(observed), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	l.countEndangered(status, observed, now)
-	status.Archive, status.Parts = l.describeArchive(now), l.describeParts(now)
+	status.Archive, status.Parts = l.describeArchive(now), l.describeParts()
 	l.countNodes(status, observed, now)
 	status.OriginProblem = cmp.Or(l.planner.ExplainOrigin(), l.explainUnreadableObject())
 	if status.GetAliveWorkers()+status.GetSuspectWorkers() > 0 {

@@ -132,10 +132,9 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 
 	timers := &pb.LeaderTimers{
 		WorkerSilenceMilliseconds: map[uint32]int64{}, GatewaySilenceMilliseconds: map[string]int64{},
-		Overloaded:             now < l.grace.overloadEndsAt,
-		RestoreMilliseconds:    l.recovery.encodeTimer(now),
-		OldGatewayMilliseconds: l.oldGateway.encodeTimer(now),
-		RollbackClaims:         l.listRollbackClaims(),
+		Overloaded:          now < l.grace.overloadEndsAt,
+		RestoreMilliseconds: l.recovery.encodeTimer(now),
+		RollbackClaims:      l.listRollbackClaims(),
 	}
 	if l.isInGrace(now) {
 		timers.GraceMilliseconds = (now - l.grace.startedAt).Milliseconds()

@@ -17,7 +17,7 @@ import (
 // is retained, and each chunk that the dead worker may hold has its floor elsewhere.
 func (l *leader) canEndDrainWithoutInventory(step *planner.Step, worker placement.Worker, report *pb.WorkerReport) bool {
 	isWaiting := worker.IsDraining() && worker.Liveness() == placement.Dead && !nodeprotocol.AreRecordsCompleteWithoutInventory(worker.ToStatus(), worker.Incarnation())
-	if !isWaiting || report.GetApplied() < worker.LastRemoval() || l.state.CommandVersion() < 5 || l.state.IsRestoring() || l.state.IsFormerHistoryRetained(step.ExpiredNumber) {
+	if !isWaiting || report.GetApplied() < worker.LastRemoval() || l.state.IsRestoring() || l.state.IsFormerHistoryRetained(step.ExpiredNumber) {
 		return false
 	}
 	if !report.GetTruncated() {

@@ -167,7 +167,7 @@ func (c *Core) buildFirstAssignment(stream *workerStream, worker placement.Worke
 }
 
 func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
-	message.Restoring, stream.hasRoute = c.state.IsRestoring(), message.GetStatus().GetRoute() != nil
+	stream.hasRoute = message.GetStatus().GetRoute() != nil
 	c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Assignment{Assignment: message}})
 }
 
@@ -226,7 +226,7 @@ func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 		if !stream.isSynchronized {
 			continue
 		}
-		heartbeat := &pb.Heartbeat{Number: c.state.Number(), Restoring: c.state.IsRestoring(), Challenge: barrier.GetChallenge()}
+		heartbeat := &pb.Heartbeat{Number: c.state.Number(), Challenge: barrier.GetChallenge()}
 		heartbeat.ReportNow = barrier.GetFirstOfTerm() || barrier.GetRequestsVotes() && c.committee.memberLeases[stream.name] != 0
 		// A proof of this epoch would replace the worker's evidence.
 		if c.findProvenRollback(stream.evidence.proof) == 0 {
