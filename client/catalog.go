@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect/v2"
 
@@ -49,9 +47,6 @@ func (c *Client) deleteDataset(ctx context.Context, name string, base uint64, ca
 		request = &pb.DeleteDatasetRequest{ConditionalName: name, BasedOn: base, CancelPending: cancelsPending}
 	}
 	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.DeleteDataset, request)
-	if base != 0 && name != "" && hasRefusalCode(err, connect.CodeNotFound) && strings.Contains(err.Error(), `dataset ""`) {
-		return nil, errors.New("a leader of an earlier release cannot check the base of a deletion. Nothing was changed; upgrade the schedulers first")
-	}
 	return response.GetChange(), err
 }
 

@@ -7,8 +7,6 @@ import (
 	"iter"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -114,22 +112,14 @@ func (c *Client) GetSnapshot(ctx context.Context) (uint64, error) {
 
 func (c *Client) fetchSnapshot(ctx context.Context) (uint64, error) {
 	response, err := callScheduler(ctx, c, schedulerService.GetSnapshot, &pb.GetSnapshotRequest{})
-	if hasRefusalCode(err, connect.CodeUnimplemented) || hasRefusalCode(err, connect.CodePermissionDenied) && !isCredentialsRefusal(err) {
-		return 0, fmt.Errorf("a leader of an earlier release cannot check the base of a change: upgrade the schedulers first (%w)", err)
-	} else if err != nil {
-		return 0, err
-	}
-	c.hasPreconditions.Store(true)
-	return response.Snapshot, nil
+	return response.GetSnapshot(), err
 }
 
 // prepareBase fixes the base of a forced change before the first attempt, so that a delayed one cannot
-// undo a later change. Its first call also refuses schedulers that would ignore a base.
+// undo a later change.
 func (c *Client) prepareBase(ctx context.Context, options *ChangeOptions) (err error) {
 	if options.Force && options.BasedOn == 0 {
 		options.BasedOn, err = c.fetchSnapshot(ctx)
-	} else if !c.hasPreconditions.Load() {
-		_, err = c.fetchSnapshot(ctx)
 	}
 	return err
 }

@@ -79,8 +79,6 @@ type Client struct {
 	schedulerIndex, gatewayIndex atomic.Int64
 	// clusterID is nil until it is known.
 	clusterID atomic.Pointer[string]
-	// hasPreconditions means that the schedulers are known to check the base of a change.
-	hasPreconditions atomic.Bool
 	// lastAttemptAnswered means that the last attempt on a scheduler got a response.
 	lastAttemptAnswered atomic.Bool
 	// minSnapshot is the highest snapshot number seen.

@@ -23,7 +23,7 @@ func (c *Client) omitUnvalidatedRoots(ctx context.Context, dataset string, chunk
 	for index, chunk := range chunks {
 		submitted[index] = proto.CloneOf(chunk)
 		format.OmitUnvalidatedRoot(submitted[index], definition)
-		// A leader of an earlier release refuses the field.
+		// ValidatedRoots states this for the whole request.
 		submitted[index].ValidatedKeys = ""
 	}
 	return submitted, nil

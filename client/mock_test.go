@@ -124,7 +124,6 @@ func newTestClient(t *testing.T, config Config) *Client {
 	client, err := New(config)
 	require.NoError(t, err)
 	client.gatewayIndex.Store(0)
-	client.hasPreconditions.Store(true)
 	t.Cleanup(client.Close)
 	return client
 }

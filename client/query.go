@@ -271,7 +271,7 @@ func (c *Client) retryGateway(ctx context.Context, query Query, consumeAnswer fu
 		strictQuery.AllowStale = false
 		response := c.requestRows(ctx, index, strictQuery, timeout)
 		if query.AllowStale && response.needsAllowStale {
-			// A gateway of v0.3.0 refuses the parameter.
+			// Any other failure says less than the refusal as stale.
 			second := c.requestRows(ctx, index, query, timeout)
 			if failure, _ := errors.AsType[transientError](second.err); second.answer != nil || second.isStale || failure.timedOut {
 				response = second

@@ -58,8 +58,6 @@ func (c *Client) checkChunks(ctx context.Context, dataset string, chunks []*pb.C
 	}
 	reason := response.GetUncheckedReason()
 	switch {
-	case hasRefusalCode(err, connect.CodeUnimplemented), hasRefusalCode(err, connect.CodePermissionDenied) && !isCredentialsRefusal(err):
-		return nil // A leader of an earlier release has no such check, and the dry run has authorized the chunks.
 	case hasRefusalCode(err, connect.CodeResourceExhausted):
 		reason = err.Error()
 	case err != nil:

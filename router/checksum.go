@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -26,8 +25,7 @@ const (
 const minChecksumRetryDelay, maxChecksumRetryDelay = 100 * time.Millisecond, time.Second
 
 // FetchChecksum returns the CRC-32 of length bytes of a chunk from offset on, as its holders state it. That
-// statement has no proof. Workers of v0.4.0 make none, which gives ErrUnavailable. An overloaded holder is
-// asked again. If that lasts until the timeout, the error is ErrOverloaded, unless another holder runs v0.4.0.
+// statement has no proof. An overloaded holder is asked again. If that lasts until the timeout, the error is ErrOverloaded.
 func (q *Query) FetchChecksum(ctx context.Context, chunk *Chunk, offset, length int64) (checksum uint32, err error) {
 	if err := q.checkChunk(chunk); err != nil {
 		return 0, err
@@ -58,15 +56,11 @@ func (q *Query) extendChecksum(ctx context.Context, chunk *Chunk, start, end int
 	defer cancel()
 	path := workerapi.Request{Kind: workerapi.Checksum, Version: chunk.Version, From: start, To: end, Seed: seed}.GetPath()
 	delay := minChecksumHedgeDelay + computeReadDuration(expectedChecksumBytesPerSecond)
-	var lacksEndpoint atomic.Bool
 	checksum, err := hedge.Race(ctx, len(workers), delay, func(ctx context.Context, index int, startNext func()) (checksum uint32, err error) {
 		for retryDelay := minChecksumRetryDelay; ; retryDelay = min(2*retryDelay, maxChecksumRetryDelay) {
 			request := &attempt{worker: workers[index], request: httpcodec.Request{Method: http.MethodGet, URI: path}}
 			if !request.runExchange(ctx, q.router.pool) {
 				return 0, cmp.Or(err, ctx.Err())
-			}
-			if request.response != nil && request.response.StatusCode == http.StatusBadRequest {
-				lacksEndpoint.Store(true)
 			}
 			if checksum, err = request.readChecksum(ctx); !errors.Is(err, ErrOverloaded) {
 				return checksum, err
@@ -81,7 +75,7 @@ func (q *Query) extendChecksum(ctx context.Context, chunk *Chunk, start, end int
 		return checksum, nil
 	}
 	cause := ErrUnavailable
-	if errors.Is(err, ErrOverloaded) && !lacksEndpoint.Load() {
+	if errors.Is(err, ErrOverloaded) {
 		cause = ErrOverloaded
 	}
 	return 0, fmt.Errorf("%w: no worker states a checksum of version %d: %s", cause, chunk.Version, err.Error())

@@ -8,7 +8,6 @@ import (
 	"net/http"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
-	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 )
 
@@ -34,9 +33,6 @@ func (r *Router) fetchInventory(ctx context.Context, worker *Worker) ([]uint64, 
 		return nil, ctx.Err()
 	}
 	defer request.releaseConnection()
-	if request.response != nil && request.response.StatusCode == http.StatusBadRequest {
-		return nil, gatewaycore.ErrNoInventory
-	}
 	if request.cause != nil {
 		return nil, errors.New(request.detail)
 	}

@@ -54,11 +54,6 @@ const (
 // that is short of memory may abort it.
 const MinPreemptedStall = 2 * time.Second
 
-// StaleGatewayField marks the reads of a gateway of v0.3.0 whose snapshot is not known to have been the newest
-// within grace_window, or that has detected its isolation, which can be sooner. The value does not tell these apart.
-// That release has no lease, so the worker enforces it with StatusStaleGateway.
-const StaleGatewayField = "Chunksched-Refuse-Replaced"
-
 // CopyReadField marks a scheduler's read that is no audit. The worker limits it like an upload to another worker.
 const CopyReadField = "Chunksched-Copy-Read"
 
@@ -69,8 +64,6 @@ const (
 	StatusOverloaded = http.StatusTooManyRequests
 	StatusCorrupt    = http.StatusInternalServerError
 	StatusNoEngine   = http.StatusNotImplemented
-	// StatusStaleGateway makes a gateway of v0.3.0 answer stale_snapshot.
-	StatusStaleGateway = http.StatusGone
 )
 
 // GetVersionPath returns the path of a version's bytes.

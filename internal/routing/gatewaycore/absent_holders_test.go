@@ -52,8 +52,3 @@ func TestFalseInventoriesHideNoAbsentHolder(t *testing.T) {
 	assert.Contains(t, listAttemptedWorkers(t, []string{"liar", "liar", "liar"}, nil), "holder")
 	assert.Contains(t, listAttemptedWorkers(t, []string{"first", "second", "third"}, nil), "holder")
 }
-
-func TestAbsentWorkerWithoutAnInventoryIsTriedForAVersionBelowItsFloor(t *testing.T) {
-	assert.Equal(t, []string{"holder"}, listAttemptedWorkers(t, nil, gatewaycore.ErrNoInventory))
-	assert.NotContains(t, listAttemptedWorkers(t, []string{"first", "second", "third"}, gatewaycore.ErrNoInventory), "holder")
-}

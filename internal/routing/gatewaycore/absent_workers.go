@@ -1,7 +1,6 @@
 package gatewaycore
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -13,9 +12,6 @@ import (
 
 // maxRedundantVersions is the number of versions at their floor that are kept of each inventory, in case their listed holders lie.
 const maxRedundantVersions = 32_768
-
-// ErrNoInventory is the result of a request to a worker of v0.3.0, which answers and lacks the endpoint.
-var ErrNoInventory = errors.New("the worker's release has no inventory")
 
 // absentWorkers holds the workers whose inventories a recovery lacks. The gateway requests each
 // inventory once, so that it finds their copies even if it has never had a snapshot of the earlier epoch.
@@ -34,10 +30,8 @@ type absentWorker struct {
 	// versions is sorted.
 	versions                  []uint64
 	isRequested, hasInventory bool
-	// mayHoldAny follows ErrNoInventory.
-	mayHoldAny   bool
-	failureCount int
-	retryAt      time.Duration
+	failureCount              int
+	retryAt                   time.Duration
 }
 
 // setContacts keeps the inventory of each worker whose contact is unchanged.
@@ -110,7 +104,7 @@ func (s *Selector) FinishInventoryRequest(worker *snapshot.Worker, versions []ui
 		return
 	}
 	entry := a.entries[index]
-	entry.versions, entry.isRequested, entry.hasInventory, entry.mayHoldAny = versions, false, err == nil, errors.Is(err, ErrNoInventory)
+	entry.versions, entry.isRequested, entry.hasInventory = versions, false, err == nil
 	if err != nil {
 		entry.retryAt = now + s.getHeartbeatInterval()<<min(entry.failureCount, maxProbeBackoff)
 		entry.failureCount++
@@ -138,16 +132,14 @@ func hasOperatorFloor(newest *snapshot.Snapshot, chunk *snapshot.Chunk) bool {
 }
 
 // listHolders also reports whether a first request is pending, after which there may be more.
-func (a *absentWorkers) listHolders(newest *snapshot.Snapshot, version uint64, now time.Duration) (holders []*snapshot.Worker, isIncomplete bool) {
+func (a *absentWorkers) listHolders(version uint64, now time.Duration) (holders []*snapshot.Worker, isIncomplete bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if now > a.expiresAt {
 		return nil, false
 	}
-	chunk := findFormerVersion(newest, version)
-	lacksHolders := chunk != nil && !hasOperatorFloor(newest, chunk)
 	for _, entry := range a.entries {
-		if _, isHeld := slices.BinarySearch(entry.versions, version); isHeld || entry.mayHoldAny && lacksHolders {
+		if _, isHeld := slices.BinarySearch(entry.versions, version); isHeld {
 			holders = append(holders, entry.worker)
 		}
 		isIncomplete = isIncomplete || entry.isRequested && entry.failureCount == 0
@@ -157,7 +149,7 @@ func (a *absentWorkers) listHolders(newest *snapshot.Snapshot, version uint64, n
 
 // addAbsentHolders follows the last listed candidate. It reports whether the read should wait for an inventory.
 func (r *Read) addAbsentHolders(now time.Duration) (awaitsInventory bool) {
-	holders, isIncomplete := r.selector.absentWorkers.listHolders(r.selector.Snapshot(), r.request.Chunk.Version, now)
+	holders, isIncomplete := r.selector.absentWorkers.listHolders(r.request.Chunk.Version, now)
 	for _, worker := range holders {
 		if !r.selector.Snapshot().IsRevoked(worker.Name) {
 			r.addCandidate(worker)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/base/parallel"
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -75,7 +74,7 @@ func (s *State) BuildAssignment(worker Worker, versions []Version) *pb.Assignmen
 	}
 	return &pb.Assignment{
 		Number: s.number, Session: worker.session, Incarnation: worker.incarnation,
-		Entries: entries, Checksum: worker.checksum, Status: worker.ToStatus(), CommandVersion: catalog.BaseCommandVersion,
+		Entries: entries, Checksum: worker.checksum, Status: worker.ToStatus(),
 	}
 }
 

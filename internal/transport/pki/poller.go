@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// namesPerRequest keeps a request below MaxIdentityRequestBytes.
-	namesPerRequest = 400
 	// The first timeout skips a paused scheduler; the second suits an overloaded one.
 	shortPollTimeout = 2 * time.Second
 	longPollTimeout  = 15 * time.Second
@@ -38,16 +36,13 @@ type RevocationPoller struct {
 
 	mutex   sync.Mutex
 	revoked map[string]bool
-	// active holds the names that were evaluated since the last poll, for
-	// schedulers of earlier releases, which send no list.
-	active map[string]bool
 }
 
 // NewRevocationPoller installs a poller as the predicate of an origin's credentials, which must have a directory.
 func NewRevocationPoller(credentials *Credentials) (*RevocationPoller, error) {
 	poller := &RevocationPoller{
 		credentials: credentials, path: filepath.Join(credentials.directory, revokedFile),
-		listDigest: []byte{}, revoked: map[string]bool{}, active: map[string]bool{},
+		listDigest: []byte{}, revoked: map[string]bool{},
 	}
 	content, err := os.ReadFile(poller.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -62,7 +57,6 @@ func NewRevocationPoller(credentials *Credentials) (*RevocationPoller, error) {
 func (p *RevocationPoller) isRevoked(name string) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.active[name] = true
 	return p.revoked[name]
 }
 
@@ -88,31 +82,28 @@ func (p *RevocationPoller) Run(ctx context.Context, interval time.Duration, logg
 
 // Poll updates and stores the revoked names. Its calls must not overlap.
 func (p *RevocationPoller) Poll(ctx context.Context) error {
-	p.mutex.Lock()
-	names := slices.Collect(maps.Keys(p.active))
-	clear(p.active)
-	p.mutex.Unlock()
-	hasList, err := p.fetchList(ctx)
-	if err == nil && !hasList {
-		err = p.Refresh(ctx, names...)
-	}
-	// This aborts the requests of revoked clients, and marks the others as active.
+	err := p.fetchList(ctx)
+	// This aborts the requests of revoked clients.
 	p.credentials.SetRevoked(p.isRevoked)
 	return errors.Join(err, p.storeNames())
 }
 
-// fetchList reports false if a scheduler has sent no list, or the pages belong to different lists.
-func (p *RevocationPoller) fetchList(ctx context.Context) (hasList bool, err error) {
+// fetchList begins again if the list changes between two pages.
+func (p *RevocationPoller) fetchList(ctx context.Context) error {
 	var digest []byte
 	for lastName := ""; ; {
 		response, err := p.findRevoked(ctx, &pb.FindRevokedRequest{KnownListDigest: p.listDigest, ListAfter: lastName})
-		if err != nil || len(response.ListDigest) == 0 || lastName != "" && !bytes.Equal(digest, response.ListDigest) {
-			return false, err
+		if err != nil {
+			return err
+		}
+		if lastName != "" && !bytes.Equal(digest, response.ListDigest) {
+			lastName = ""
+			continue
 		}
 		digest = response.ListDigest
 		if len(response.ListPage) == 0 {
-			p.listDigest = digest
-			return true, nil
+			p.listDigest = append([]byte{}, digest...)
+			return nil
 		}
 		lastName = response.ListPage[len(response.ListPage)-1]
 	}
@@ -135,14 +126,10 @@ func (p *RevocationPoller) storeNames() error {
 	return nil
 }
 
-// Refresh asks a scheduler about the names now.
-func (p *RevocationPoller) Refresh(ctx context.Context, names ...string) error {
-	for batch := range slices.Chunk(names, namesPerRequest) {
-		if _, err := p.findRevoked(ctx, &pb.FindRevokedRequest{Names: batch}); err != nil {
-			return err
-		}
-	}
-	return nil
+// Refresh asks a scheduler about the name now.
+func (p *RevocationPoller) Refresh(ctx context.Context, name string) error {
+	_, err := p.findRevoked(ctx, &pb.FindRevokedRequest{Names: []string{name}})
+	return err
 }
 
 // findRevoked makes one call, and records the names of its response.

@@ -121,9 +121,6 @@ func (s *Server) recordFailure(version uint64, err error) {
 func (s *Server) serveRequest(response *response, decoded workerapi.Request) error {
 	request := response.request
 	s.counters.requests.Add(1)
-	if request.Header[workerapi.StaleGatewayField] != nil {
-		return newStatusError(workerapi.StatusStaleGateway, "the gateway is isolated, or its snapshot is older than grace_window")
-	}
 	if s.config.GetCaller != nil {
 		response.caller = s.config.GetCaller(request)
 	}

@@ -51,11 +51,6 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	}
 
 	hadAssignment := c.session.incarnation != 0
-	if hadAssignment && message.CommandVersion > c.session.commandVersion {
-		// The registration has lost the newer fields of the spec. The jitter spreads those of a fleet.
-		c.registerAt = min(c.registerAt, now+c.addJitter(c.settings.SilenceTimeout()))
-	}
-	c.session.commandVersion = max(c.session.commandVersion, message.CommandVersion)
 	c.session.incarnation, c.session.checksum = message.Incarnation, message.Checksum
 	c.session.status = cmp.Or(message.Status, first.Status, c.session.status)
 	c.setApplied(message.Number)

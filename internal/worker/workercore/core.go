@@ -145,8 +145,6 @@ type sessionState struct {
 	entryCount, deletionCount                int
 	status                                   *pb.WorkerStatus
 	receivedBytes                            int64
-	// commandVersion is that of the session's latest assignment.
-	commandVersion uint32
 	// busyTime is the time with a non-empty queue, up to busyUntil.
 	busyTime, busyUntil time.Duration
 	busy                bool

@@ -94,7 +94,6 @@ type harness struct {
 	number, incarnation uint64
 	entries             map[uint64]*pb.AssignmentEntry
 	reconciled          bool
-	commandVersion      uint32
 	// silent stops the heartbeats.
 	silent      bool
 	hello       *pb.Hello
@@ -203,7 +202,7 @@ func (h *harness) startWorker() *harness {
 func (h *harness) buildAssignment(entries ...*pb.AssignmentEntry) *pb.Assignment {
 	message := &pb.Assignment{
 		Number: h.number, Session: h.report.Session, Incarnation: h.incarnation, Entries: entries,
-		Status: &pb.WorkerStatus{Reconciled: h.reconciled}, CommandVersion: h.commandVersion,
+		Status: &pb.WorkerStatus{Reconciled: h.reconciled},
 	}
 	for _, entry := range h.entries {
 		message.Checksum += nodeprotocol.HashEntry(entry.Version, entry.State, entry.Replaced)

@@ -27,14 +27,3 @@ func TestDiskErrorFailsHungDownloadUntilRecovery(t *testing.T) {
 	assert.Empty(t, h.report.DiskError)
 	assert.Equal(t, []uint64{2}, h.report.Complete)
 }
-
-func TestHigherCommandVersionRenewsSessionOnce(t *testing.T) {
-	h := startIdleWorker(t)
-	h.commandVersion++
-	h.sendAssignment(h.buildAssignment())
-	h.advanceTime(h.settings.SilenceTimeout())
-	h.connectStream()
-	h.sendAssignment(h.buildAssignment())
-	h.advanceTime(time.Minute)
-	assert.Equal(t, []error{ErrNewSession}, h.reconnects)
-}
