@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -97,8 +96,9 @@ func TestReleaseRefusesTheLogArchiveAndBackupAfterTheRaise(t *testing.T) {
 	killNode(t, *schedulers[2])
 	schedulers[2].Command[0] = c.release.binary
 	follower := c.startNode(schedulers[2])
-	waitUntil(t, "the released scheduler stops", func() bool { return syscall.Kill(schedulers[2].PID, 0) != nil })
-	assert.True(t, follower.hasOutput("command version 6 comes from a newer release") || follower.hasOutput("has format version 6"))
+	waitUntil(t, "the released scheduler is refused", func() bool {
+		return follower.hasOutput("upgrade all three schedulers together") || follower.hasOutput("has format version 6")
+	})
 
 	c.upgradeNode(schedulers[2])
 

@@ -43,6 +43,10 @@ func TestRollingUpgradeKeepsPartsOnRelayedWorkersReadable(t *testing.T) {
 		waitForTunnels()
 	}
 	c.requireServed(0, true)
+	for index := range c.largeWorkers {
+		c.largeWorkers[index].Command[0] = binaryPath
+	}
+	c.restartLargeWorkers("1kB/s")
 	c.binary = ""
 	// The old gateway is the only relay, and its tunnels outlast the upgrade of the schedulers.
 	c.upgradeRoles(c.dev, "scheduler")
@@ -58,9 +62,6 @@ func TestRollingUpgradeKeepsPartsOnRelayedWorkersReadable(t *testing.T) {
 	c.startReader()
 	c.putRevision(1)
 	c.requireServed(1, true)
-	for index := range c.largeWorkers {
-		c.largeWorkers[index].Command[0] = binaryPath
-	}
 	c.joinAndExpireParts(1)
 	require.NotContains(t, c.runCommand("status"), "diverged")
 }

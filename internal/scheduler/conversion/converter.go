@@ -61,7 +61,7 @@ type Converter struct {
 	isPending, isCurrent atomic.Bool
 	// period is the current leadership, while it is withheld from the core.
 	period *consensus.Leadership
-	// precondition is the latest result of checkPreconditions or error of commitMigration, or nil before the first.
+	// precondition is the latest result of the checks, or error of commitMigration, or nil before the first.
 	precondition atomic.Pointer[error]
 	// isStoreChecked belongs to Run.
 	isStoreChecked bool
@@ -96,15 +96,16 @@ func (c *Converter) DescribeWait() string {
 	return "it waits for the leader to convert the state of the earlier release"
 }
 
-// CheckCanLead returns why this scheduler could not convert a state of command versions 1 to 3.
+// CheckCanLead returns why this scheduler cannot convert the state.
 func (c *Converter) CheckCanLead() error {
-	if !c.isMigrating.Load() {
-		return nil
-	}
-	if result := c.precondition.Load(); result != nil {
+	switch result := c.precondition.Load(); {
+	case !c.isPending.Load():
+	case result != nil:
 		return *result
+	case c.isMigrating.Load():
+		return errStoreUnchecked
 	}
-	return errStoreUnchecked
+	return nil
 }
 
 // Run returns once the state is this release's. Its error stops the process, which leaves the log unconverted.
@@ -135,18 +136,21 @@ func (c *Converter) advanceConversion(ctx context.Context) error {
 	var err error
 	if isMigrating {
 		err = c.checkPreconditions(ctx)
-		c.precondition.Store(new(err))
 	}
-	if period == nil || errors.Is(err, archive.ErrUnusable) {
-		return err
-	}
-	if err == nil {
+	if period != nil && err == nil {
+		// A follower that has missed a worker's call can still confirm a trial.
 		if err := c.checkWorkers(); err != nil {
+			c.precondition.Store(new(err))
 			return err
 		}
-		if !isMigrating {
-			return c.commitRaise(ctx, period)
-		}
+	}
+	c.precondition.Store(new(err))
+	switch {
+	case period == nil || errors.Is(err, archive.ErrUnusable):
+		return err
+	case !isMigrating:
+		return c.commitRaise(ctx, period)
+	case err == nil:
 		err = c.commitMigration(ctx, period)
 	}
 	if err != nil && !errors.Is(err, errNoFollower) {
