@@ -14,7 +14,7 @@ datasets:
   - {name: triple, chunks: 60, chunk_size: 1MB, chunk_size_sigma: 0.3, replicas: 3}
   - {name: double, chunks: 40, chunk_size: 500kB, replicas: 2}
   - {name: single, chunks: 30, chunk_size: 250kB, replicas: 1}
-queries: {rate: 500/s, response_size: 8KiB, timeout: 8s, zipf: 1.1, newest_first: true, long_fraction: 0.002, long_chunks: 8, long_duration: 6s}
+queries: {rate: 500/s, uncached_fraction: 0.9, response_size: 8KiB, timeout: 8s, zipf: 1.1, newest_first: true, long_fraction: 0.002, long_chunks: 8, long_duration: 6s}
 corrections: {rate: 1/s, zipf: 0.7}
 events:
   - {at: 2s, action: lag_workers, count: 5, delay: 3s, duration: 15s, class: small}

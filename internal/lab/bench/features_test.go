@@ -92,7 +92,7 @@ workers:
   - {name: forging, count: 9, capacity: 10MB, download_budget: 2MB/s, operators: 1}
   - {name: honest, count: 4, capacity: 20MB, download_budget: 2MB/s}
 datasets: [{name: d, chunks: 60, chunk_size: `+chunkSize+`}]
-queries: {rate: 300/s, response_size: `+responseSize+`, zipf: 0, long_fraction: 0.01, long_chunks: 10, long_duration: 1s}
+queries: {rate: 300/s, uncached_fraction: 1, response_size: `+responseSize+`, zipf: 0, long_fraction: 0.01, long_chunks: 10, long_duration: 1s}
 events:
   - {at: 0s, action: deny_origin, count: 13, duration: 1m}
   # Otherwise the gateway would prefer them to the forgers, which are behind a proxy.
@@ -112,7 +112,7 @@ settle: 6s
 config: {cycle: 100ms, grace_window: 2s, heartbeat_interval: 250ms, repair_delay: 2s, max_query_duration: 3s}
 workers: [{count: 24, capacity: 24MB, download_budget: 1MB/s}]
 datasets: [{name: history, chunks: 4, chunk_size: 600kB}]
-queries: {rate: 200/s}
+queries: {rate: 200/s, uncached_fraction: 0.9}
 events:
   - {at: 500ms, action: correct_chunks, count: 1, every: 1500ms, times: 3}
   - {at: 900ms, action: crash_workers, count: 1, select: downloading}
@@ -140,4 +140,24 @@ events: [{at: 0s, action: correct_chunks, count: 1, changed_fraction: 0.01}]`)
 			assert.Equal(t, isRead, result.Report.OriginCheckBytes >= 1e6, "%d bytes", result.Report.OriginCheckBytes)
 		})
 	}
+}
+
+func TestAnswersOfAMixPassTheUplinks(t *testing.T) {
+	result := runFlawlessly(t, newOptions(t), `
+duration: 6s
+settle: 5s
+providers: [{name: first, share: 1}, {name: second, share: 1}]
+workers: [{count: 4, capacity: 500MB, download_budget: 100MB/s, uplink: 1MB/s}]
+datasets:
+  - {name: history, chunks: 1, chunk_size: 100MB}
+  - {name: head, count: 2, chunks: 2, chunk_size: 10kB}
+appends: {rate: 2/s, dataset: head}
+reorganizations: {rate: 1/s, dataset: head, depth: 2}
+queries:
+  rate: 10/s
+  timeout: 1m
+  mix: [{share: 1, newest: 2, dataset: head}, {share: 1, response_size: 500kB}]`)
+	assert.Positive(t, result.Report.AppendSeconds.Count)
+	assert.Positive(t, result.Report.ReorganizationSeconds.Count)
+	assert.Greater(t, result.Report.Queries.LatencySeconds.Max, 0.1, "500 kB take 0.17 s on all three uplinks")
 }

@@ -17,13 +17,15 @@ type Queries struct {
 	// ResponseSize is the default of each class.
 	ResponseSize int64
 	// Mix has the classes of short queries. It has at least one, and their shares add up to 1.
-	Mix          []QueryClass
-	Timeout      time.Duration
-	Zipf         float64
-	NewestFirst  bool
-	LongFraction float64
-	LongChunks   int
-	LongDuration time.Duration
+	Mix []QueryClass
+	// UncachedFraction of the queries bypass the gateways' caches, and so test the workers.
+	UncachedFraction float64
+	Timeout          time.Duration
+	Zipf             float64
+	NewestFirst      bool
+	LongFraction     float64
+	LongChunks       int
+	LongDuration     time.Duration
 }
 
 // QueryClass is one kind of short query.

@@ -71,6 +71,7 @@ func (m *loadModel) addNewestChunks(class *scenario.QueryClass) {
 				size := class.GetMeanSize(chunk.Size)
 				rangeCount := float64(chunk.Size) / size
 				missRate := gatewayCount / seconds * rangeCount * -math.Expm1(-queryRate*seconds/gatewayCount/rangeCount)
+				missRate += s.scenario.Queries.UncachedFraction * (queryRate - missRate)
 				m.newestChunks = append(m.newestChunks, m.addHotVersions(visible, missRate, size))
 			}
 		}

@@ -28,6 +28,8 @@ type connection struct {
 	*gatewayClient
 	// receiveBuffer, if not zero, is the size of the socket's buffer.
 	receiveBuffer int
+	// cacheControl, if not empty, is that field of each request.
+	cacheControl string
 
 	socket net.Conn
 	codec  httpcodec.Codec
@@ -52,7 +54,9 @@ func (e *problemError) Error() string {
 // call. It fills served as far as it can.
 func (c *connection) get(ctx context.Context, target, byteRange string, deadline time.Time, served *checker.Served) (io.Reader, error) {
 	*served = checker.Served{Gateway: c.Name, Sent: c.config.Log.Now()}
-	request := &httpcodec.Request{Method: http.MethodGet, URI: target, Fields: []httpcodec.Field{{Name: "Range", Value: byteRange}}}
+	request := &httpcodec.Request{Method: http.MethodGet, URI: target, Fields: []httpcodec.Field{
+		{Name: "Range", Value: byteRange}, {Name: "Cache-Control", Value: c.cacheControl},
+	}}
 	// The gateway may have closed an idle connection, so a reused one gets a second attempt.
 	mustDial := c.socket == nil || !c.codec.IsReusable()
 	if !mustDial {

@@ -131,10 +131,11 @@ const (
 
 // request is one scheduled query.
 type request struct {
-	kind      requestKind
-	scheduled time.Duration
-	dataset   string
-	from, to  int64
+	kind         requestKind
+	scheduled    time.Duration
+	dataset      string
+	from, to     int64
+	cacheControl string
 }
 
 // drawRequest avoids appended chunks that the gateway does not serve yet.
@@ -151,6 +152,9 @@ func (g *Generator) drawRequest(random *rand.Rand, gateway int) (request, bool) 
 			continue
 		}
 		next := request{dataset: s.Datasets[chunk.Dataset].Name}
+		if random.Float64() < s.Queries.UncachedFraction {
+			next.cacheControl = "no-cache"
+		}
 		if random.Float64() < s.Queries.LongFraction {
 			from, to := g.config.Catalog.GetScanRange(chunk)
 			next.kind, next.from, next.to = longScan, from, min(to, servedEnd)

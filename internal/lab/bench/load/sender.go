@@ -38,6 +38,7 @@ type sender struct {
 func (s *sender) send(ctx context.Context, next request) {
 	queries := s.config.Scenario.Queries
 	s.query = checker.Query{Dataset: next.dataset, From: next.from, To: next.to}
+	s.cacheControl = next.cacheControl
 	if next.kind == longScan {
 		s.query.Paced, s.receiveBuffer = checker.FromDuration(queries.LongDuration), scanReceiveBuffer
 	}
