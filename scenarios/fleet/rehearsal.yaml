@@ -1,4 +1,4 @@
-# A small run with every kind of change and fault of fathom.yaml in this directory, for `fullsize local`.
+# A small run with each kind of change, and faults of each role, for `fullsize local`.
 name: fleet-rehearsal
 duration: 15s
 settle: 5s
@@ -18,6 +18,7 @@ queries: {rate: 100/s, zipf: 1.0, mix: [{share: 9}, {share: 1, response_size: 32
 corrections: {rate: 1/s, dataset: history}
 events:
   - {at: 1s, action: correct_chunks, dataset: large, count: 1}
+  - {at: 3s, action: crash_gateways, count: 1, duration: 1s}
   - {at: 4s, action: correct_chunks, dataset: large, count: 1, changed_fraction: 0.001}
   - {at: 6s, action: pause_workers, provider: largest, duration: 5s}
   - {at: 6s, action: crash_schedulers, target: leader, duration: 5s}

@@ -13,6 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/chunkdata"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/eventlog"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/faults"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/load"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/loadreport"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/observer"
@@ -33,6 +34,8 @@ type Share struct {
 	// Rates has the queries per second of all shares together, for each step.
 	Rates       []int
 	StepSeconds int
+	// FaultsPath is that of External, or empty.
+	FaultsPath string
 }
 
 func (s *Share) validate() error {
@@ -83,13 +86,15 @@ func RunShare(ctx context.Context, s *scenario.Scenario, share Share) (_ *loadre
 	}
 	r.observer = observer.New(r.log, s.Settings, func(observer.Update) {})
 	r.observer.SelectDatasets(slices.Collect(maps.Keys(header.Floors)))
-	err = r.execute(ctx)
+	if err = r.execute(ctx); err == nil && share.FaultsPath != "" {
+		err = faults.RecordExternalFaults(share.FaultsPath, r.log)
+	}
 	verdict, checkErr := r.log.Close()
 	if err = errors.Join(err, checkErr); err != nil {
 		return nil, err
 	}
 	r.report.CheckedCount, r.report.WrongCount, r.report.FailedCount = verdict.Queries.Total, verdict.Queries.Wrong, verdict.Queries.Failed
-	r.report.UnsentCount = verdict.Queries.Unsent
+	r.report.AvoidableCount, r.report.UnsentCount = verdict.Queries.FailedAvoidable, verdict.Queries.Unsent
 	for promise, count := range verdict.Violations {
 		if count != nil {
 			r.report.Violations[promise] = *count

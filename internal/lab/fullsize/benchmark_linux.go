@@ -139,9 +139,13 @@ func (h *hostRun) sendLoad(ctx context.Context, startUnix int64) (err error) {
 	share := bench.Share{
 		Number: slices.Index(senders, h.address) + 1, Count: len(senders),
 		StartUnix: startUnix, Rates: listRates(h.Scenario), StepSeconds: int(loadStep.Seconds()),
+		FaultsPath: filepath.Join(h.dataDirectory, faultsFile),
 	}
 	if share.Number == 0 {
 		return nil
+	}
+	if err := h.writeFaults(share.FaultsPath, time.Unix(startUnix, 0)); err != nil {
+		return err
 	}
 	if share.Client, err = h.LoadClientConfig(); err != nil {
 		return err

@@ -27,7 +27,10 @@ func TestLocalRehearsalInjectsItsFaultsAndChecksEveryAnswer(t *testing.T) {
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	assert.Equal(t, 2, strings.Count(string(output), "pause_workers at 6s: worker-"))
-	for _, expected := range []string{"crash_schedulers at 6s: ", `edit of large: .*\(1 samples\)`, "stolen cores: ", `2 of 2 shares: \d{4} queries, 0 wrong`} {
+	for _, expected := range []string{
+		"crash_schedulers at 6s: ", `edit of large: .*\(1 samples\)`, "stolen cores: ",
+		`2 of 2 shares: \d{4} queries, 0 wrong, [1-9]\d* failed \(0 avoidable\)`,
+	} {
 		assert.Regexp(t, expected, string(output))
 	}
 	entries, err := os.ReadDir(directory)

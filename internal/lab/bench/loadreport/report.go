@@ -42,12 +42,13 @@ type Report struct {
 	Shares  []int      `json:"shares"`
 	Seconds []Interval `json:"seconds"`
 	// The checker's counts include long scans.
-	CheckedCount int64            `json:"checked"`
-	WrongCount   int64            `json:"wrong"`
-	FailedCount  int64            `json:"failed"`
-	UnsentCount  int64            `json:"unsent"`
-	Violations   map[string]int64 `json:"violations"`
-	Examples     []string         `json:"examples"`
+	CheckedCount   int64            `json:"checked"`
+	WrongCount     int64            `json:"wrong"`
+	FailedCount    int64            `json:"failed"`
+	AvoidableCount int64            `json:"failed_avoidable"`
+	UnsentCount    int64            `json:"unsent"`
+	Violations     map[string]int64 `json:"violations"`
+	Examples       []string         `json:"examples"`
 }
 
 func newInterval() Interval {
@@ -94,6 +95,7 @@ func Merge(reports []*Report) (*Report, error) {
 		merged.CheckedCount += report.CheckedCount
 		merged.WrongCount += report.WrongCount
 		merged.FailedCount += report.FailedCount
+		merged.AvoidableCount += report.AvoidableCount
 		merged.UnsentCount += report.UnsentCount
 		addCounts(merged.Violations, report.Violations)
 	}
