@@ -27,6 +27,8 @@ type mockScheduler struct {
 	chunks        []*pb.ChunkInfo
 	partSize      int64
 	datasetFormat pb.ChunkFormat
+	// Without acceptsContent, Put must upload even a small object itself.
+	acceptsContent bool
 	// completionErrors holds the errors of CompleteUpload, by upload ID.
 	completionErrors map[string]error
 
@@ -54,6 +56,9 @@ func (m mockScheduler) DrainNode(_ context.Context, request *pb.DrainNodeRequest
 }
 
 func (m mockScheduler) SubmitChange(ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
+	if len(request.GetContent()) > 0 && !m.acceptsContent {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "the origin refuses this scheduler's writes")
+	}
 	change, err := m.submitChange(ctx, request)
 	return &pb.SubmitChangeResponse{Change: change}, err
 }

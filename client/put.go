@@ -51,6 +51,16 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
 	}
+	if canSendInline(object, options) {
+		if options.Force {
+			if err := c.prepareBase(ctx, &options.ChangeOptions); err != nil {
+				return nil, err
+			}
+		}
+		if change, err := c.putInline(ctx, dataset, object, options); change != nil || err != nil {
+			return change, err
+		}
+	}
 	earlyHash := startEarlyHash(ctx, object, options)
 	defer earlyHash.stop()
 	var baseError error

@@ -29,7 +29,7 @@ const (
 	probeContent = "checksum probe"
 )
 
-// wrongDigestKey is the only upload that a file origin admits from a scheduler. No content has its SHA-256.
+// wrongDigestKey is an upload that a file origin admits from a scheduler. No content has its SHA-256.
 var wrongDigestKey = "probe/" + strings.Repeat("0", 2*sha256.Size)
 
 // AttestObject reports whether the origin vouches for the size and the contents of the object at expected.Url.

@@ -154,7 +154,7 @@ func (h *objectHandler) authorizeWrite(request *http.Request, key, dataset strin
 		return http.StatusOK, nil
 	}
 	identity, _ := pki.GetIdentity(request.Context())
-	if identity.Role == pki.RoleScheduler && key == wrongDigestKey {
+	if identity.Role == pki.RoleScheduler && (key == wrongDigestKey || isCollectableKey(key)) {
 		return http.StatusOK, nil
 	}
 	if !identity.CanPublish(dataset) {

@@ -112,6 +112,8 @@ func newS3Backend(config S3Config, bucket string) (*s3Backend, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Each small object that is being stored needs a connection.
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	signer := newS3Signer(keys, config.Region, transport)
 	core, err := minio.NewCore(endpoint.host, &minio.Options{
 		// The signer replaces every signature.

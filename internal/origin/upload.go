@@ -100,9 +100,7 @@ func (s *Set) createAtFirstWritable(ctx context.Context, key string, request *pb
 		}
 		return response, nil
 	}
-	return nil, connect.Errorf(connect.CodeFailedPrecondition,
-		"none of the origins %q accepts uploads (%s): store the object there yourself, and register it with `chunksched chunk import`",
-		s.getPrefixes(), strings.Join(refusals, "; "))
+	return nil, s.newReadOnlyError(refusals)
 }
 
 // getUploadIDPrefix identifies the origin of a multipart upload. It is empty for the first S3 origin.

@@ -68,9 +68,9 @@ func TestEveryMethodChecksRole(t *testing.T) {
 	c := startCluster(t)
 	leader, follower := c.findLeader()
 	allowedMethods := map[pki.Role][]protoreflect.Name{
-		pki.RoleWorker:    {"StreamWorker", "GetChunkSources", "FindVersions"},
+		pki.RoleWorker:    {"StreamWorker", "GetChunkSources", "ReadCachedObject", "FindVersions"},
 		pki.RoleGateway:   {"StreamGateway"},
-		pki.RoleScheduler: {"ForwardReports", "AnnounceStoredSequence", "ProbeOrigin", "HashObject", "CountRows", "HashRange", "InspectWorker", "CommitCommand"},
+		pki.RoleScheduler: {"ForwardReports", "AnnounceStoredSequence", "CacheObjectPiece", "ProbeOrigin", "HashObject", "CountRows", "HashRange", "InspectWorker", "CommitCommand"},
 		pki.RoleOrigin:    {},
 		pki.RolePublisher: {
 			"ListDatasets", "CreateUpload", "ConfirmUpload", "CompleteUpload", "SubmitChange", "SubmitChanges",

@@ -48,7 +48,7 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	nodeServer := connect.NewServer(apierror.Intercept, calllimit.LimitCalls(maxNodeCalls, getNode), calllimit.LimitMemory(budget, getNode))
 	api.RegisterNodeServiceHandler(nodeServer, s.nodes)
 	peerServer := connect.NewServer()
-	api.RegisterPeerServiceHandler(peerServer, peerService{s.reports, s.objects, s.workers})
+	api.RegisterPeerServiceHandler(peerServer, peerService{s.reports, s.objects, s.workers, s.objectCache})
 	api.RegisterCommandServiceHandler(peerServer, s.committer)
 	nodeHandler := calllimit.AttachMessageReader(calllimit.NewHandler(nodeServer))
 

@@ -27,6 +27,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/handshake"
 	"github.com/fathom-archive/chunksched/internal/scheduler/leadercommit"
 	"github.com/fathom-archive/chunksched/internal/scheduler/nodeserver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcache"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcheck"
 	"github.com/fathom-archive/chunksched/internal/scheduler/peers"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -49,6 +50,7 @@ type server struct {
 	handshakes    *handshake.Limiter
 	reports       *reports.Forwarder
 	objects       *objectcheck.Checker
+	objectCache   *objectcache.Cache
 	workers       *workercheck.Inspector
 	archiver      *archiver.Archiver
 	recovery      *recovery.Manager
@@ -75,6 +77,7 @@ type peerService struct {
 	*reports.Forwarder
 	*objectcheck.Checker
 	*workercheck.Inspector
+	*objectcache.Cache
 }
 
 func newServer(ctx context.Context, config Config) (*server, error) {
@@ -135,8 +138,10 @@ func (s *server) connectParts(archiveLocator *archive.Locator, config Config, pr
 	s.converter = conversion.NewConverter(p, s.driver, peerClient, archiveLocator, config.ForcesUpgrade)
 	s.committer = leadercommit.NewCommitter(p, s.driver, peerClient)
 
-	s.api = apiserver.NewService(p, s.driver, apiserver.Config{Peers: peerClient, Committer: s.committer, Objects: s.objects, Recovery: s.recovery, Origins: s.origins})
-	s.nodes = nodeserver.NewService(p, s.driver, s.handshakes, s.origins)
+	s.objectCache = objectcache.New(p, peerClient)
+
+	s.api = apiserver.NewService(p, s.driver, apiserver.Config{Peers: peerClient, Committer: s.committer, Objects: s.objects, ObjectCache: s.objectCache, Recovery: s.recovery, Origins: s.origins})
+	s.nodes = nodeserver.NewService(p, s.driver, s.handshakes, s.origins, s.objectCache)
 	s.usage = usageserver.NewService(p, s.driver, peerClient)
 	s.readForwarder = s.nodes.NewReadForwarder(relayNode, workerDialer)
 	gauges.Register(p, s.driver, s.checkReady, s.nodes.CountStreams)

@@ -124,7 +124,7 @@ func (w *worker) fetchRange(ctx context.Context, t *transfer, request workercore
 		if errors.Is(err, errNoPeer) && request.Copy.Version != request.Version {
 			body, err = w.openOwnPart(request)
 		}
-	} else {
+	} else if body, err = w.openCachedRange(ctx, t, request); body == nil && err == nil {
 		body, err = w.fetcher.openOriginRange(tracedContext, &t.sources, request, result)
 	}
 	if err != nil {
@@ -148,6 +148,7 @@ func (w *worker) detectStalledLink(requestedAt time.Duration) {
 	if silence > stalledLinkCycles*w.settings.Load().Cycle {
 		w.fetcher.closeConnections()
 		w.resumeAt.Store(nil)
+		w.streamResumeAt.Store(nil)
 	}
 }
 
@@ -156,6 +157,7 @@ func (w *worker) detectStalledLink(requestedAt time.Duration) {
 func (w *worker) recordLinkConnection() time.Time {
 	resumeAt := new(time.Now().Add(w.settings.Load().Cycle))
 	w.resumeAt.CompareAndSwap(nil, resumeAt)
+	w.streamResumeAt.CompareAndSwap(nil, resumeAt)
 	return *cmp.Or(w.resumeAt.Load(), resumeAt)
 }
 

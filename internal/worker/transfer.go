@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
@@ -19,6 +20,8 @@ type transfer struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	sources sourceCache
+	// hasMissedCache means that the scheduler has not served a range that it had offered.
+	hasMissedCache atomic.Bool
 	// supply is nil until the Verify of a patch.
 	supply *patchSupply
 

@@ -62,6 +62,8 @@ type worker struct {
 	sourcesCheckedAt time.Time
 	// No range is requested before resumeAt. It is nil while a link may hold interrupted ranges; see recordLinkConnection.
 	resumeAt atomic.Pointer[time.Time]
+	// streamResumeAt is the same for ranges from the scheduler. The connection of the stream counts for it too.
+	streamResumeAt atomic.Pointer[time.Time]
 	// lastReceivedAt is when a range last received a byte, on the core's clock.
 	lastReceivedAt atomic.Int64
 	stalledSources stalledSources
@@ -244,6 +246,7 @@ func (w *worker) finishTasks() {
 
 // Connected implements controlstream.Handler.
 func (w *worker) Connected() {
+	w.streamResumeAt.CompareAndSwap(nil, new(time.Now().Add(w.settings.Load().Cycle)))
 	w.runEvent(func(now time.Duration) {
 		w.reconnecting = false
 		w.core.StreamOpened(now)

@@ -21,15 +21,20 @@ const repeatOneIn = 10
 
 const publisherName = "publisher"
 
-// publisher is the API client. It has one call in flight, and repeats that call
-// until it is acknowledged.
+// maxAppendCalls is below a scheduler's limit on the calls of one name.
+const maxAppendCalls = 1000
+
+// publisher is the API client. It has one call in flight, beside one for each small append,
+// and repeats each call until it is acknowledged.
 type publisher struct {
 	s      *simulation
 	queued []*trackedChange
 	// call is the unacknowledged call, or nil.
-	call          *apiCall
-	lastStagingID uint64
-	partSize      int64
+	call *apiCall
+	// appendCallCount counts the other unacknowledged calls.
+	appendCallCount int
+	lastStagingID   uint64
+	partSize        int64
 	// isPolling means that a timer will look for submittable changes.
 	isPolling bool
 	// latestAtomic is the change that a revert_change event reverts.
@@ -39,7 +44,8 @@ type publisher struct {
 type apiCall struct {
 	datasets []scenario.Dataset
 	// changes holds those that have no answer yet.
-	changes []*trackedChange
+	changes    []*trackedChange
+	isFinished bool
 }
 
 // publishEvent submits the changes of an event of the timeline.
@@ -67,7 +73,13 @@ func (p *publisher) publishEvent(event scenario.Event) {
 
 func (p *publisher) submitChanges(changes []*scenario.Change, batch *changeBatch) {
 	for _, change := range changes {
-		p.queued = append(p.queued, p.s.checker.trackChange(change, batch))
+		tracked := p.s.checker.trackChange(change, batch)
+		if len(changes) == 1 && len(change.Remove) == 0 && p.call != nil && p.isInline(tracked) && p.appendCallCount < maxAppendCalls {
+			p.appendCallCount++
+			p.sendCall(&apiCall{changes: []*trackedChange{tracked}})
+		} else {
+			p.queued = append(p.queued, tracked)
+		}
 	}
 	p.submitQueued()
 }
@@ -175,7 +187,7 @@ func (p *publisher) startCall(call *apiCall) {
 
 func (p *publisher) sendCall(call *apiCall) {
 	s := p.s
-	if p.call != call {
+	if call.isFinished {
 		return
 	}
 	s.runAfter(s.settings.HeartbeatInterval+2*s.getMaxRoundTrip()+4*s.drawJitter()+fsyncTime, func() { p.sendCall(call) })
@@ -190,7 +202,14 @@ func (p *publisher) sendCall(call *apiCall) {
 		requests[index] = p.buildRequest(change)
 		sendTime = max(sendTime, leader.downlink.reserveMessage(requests[index], 1, s.now))
 	}
-	leader.runAfter(sendTime+s.drawLatency(scenario.OriginSite, leader.site), func() {
+	var storeTime time.Duration
+	for index, change := range changes {
+		// A change during an outage of the origin names an object that was uploaded earlier.
+		if p.isInline(change) && !change.isAcknowledged && s.now >= s.originDownUntil {
+			storeTime = leader.storeInlineObject(requests[index].Add[0])
+		}
+	}
+	leader.runAfter(sendTime+s.drawLatency(scenario.OriginSite, leader.site)+storeTime, func() {
 		if leader != s.log.leader {
 			return
 		}
@@ -202,8 +221,8 @@ func (p *publisher) sendCall(call *apiCall) {
 		p.proposeEntries(leader, entries, outcomes, func() {
 			leader.answerOnceArchived(func() {
 				s.runAfter(s.drawLatency(leader.site, scenario.OriginSite), func() {
-					if p.call == call && !leader.hasCrashed {
-						p.finishCall(outcomes)
+					if !call.isFinished && !leader.hasCrashed {
+						p.finishCall(call, outcomes)
 					}
 				})
 			})
@@ -255,9 +274,9 @@ func (p *publisher) proposeEntries(leader *schedulerProcess, entries []*logEntry
 }
 
 // finishCall submits the changes again whose effects were stale.
-func (p *publisher) finishCall(outcomes map[*trackedChange]catalog.Outcome) {
+func (p *publisher) finishCall(call *apiCall, outcomes map[*trackedChange]catalog.Outcome) {
 	var stale []*trackedChange
-	for _, change := range p.call.changes {
+	for _, change := range call.changes {
 		refusal, isRefusal := errors.AsType[*catalog.Error](outcomes[change].Err)
 		switch {
 		case isRefusal && refusal.Code == catalog.Stale:
@@ -269,7 +288,12 @@ func (p *publisher) finishCall(outcomes map[*trackedChange]catalog.Outcome) {
 			p.acknowledgeChange(change, outcomes[change])
 		}
 	}
-	p.call, p.queued = nil, append(stale, p.queued...)
+	call.isFinished, p.queued = true, append(stale, p.queued...)
+	if p.call == call {
+		p.call = nil
+	} else {
+		p.appendCallCount--
+	}
 	p.submitQueued()
 }
 

@@ -44,6 +44,8 @@ type schedulerProcess struct {
 	proposedCycle    *logEntry
 	archiveWaiters   []archiveWaiter
 	downlink, uplink schedulerLink
+	// cachedObjects has the time at which each object is complete, by its URL.
+	cachedObjects map[string]time.Duration
 	// countedObjects holds the URLs of the objects whose rows the process has counted.
 	countedObjects map[string]bool
 }

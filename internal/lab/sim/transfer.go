@@ -16,6 +16,8 @@ type transfer struct {
 	request workercore.FetchRequest
 	// peer is nil for a request to the origin.
 	peer *workerProcess
+	// isFromScheduler means that a scheduler's cache answers in place of the origin.
+	isFromScheduler bool
 	// object is the one whose bytes the source sends.
 	object uint32
 	// responseDelay lasts from the request until the response's header. roundTrip is the
@@ -49,6 +51,7 @@ func (p *workerProcess) Fetch(request workercore.FetchRequest) {
 	switch {
 	case request.Source == pb.TransferSource_TRANSFER_SOURCE_PEER:
 		t.findPeer()
+	case t.startCachedRange():
 	case p.host.canReachOrigin():
 		t.roundTrip = s.drawRoundTrip(p.site, scenario.OriginSite)
 		t.responseDelay = t.roundTrip + s.scenario.OriginFirstByte
@@ -104,6 +107,8 @@ func (t *transfer) receive(any) {
 	}
 	switch s := t.process.s; {
 	case t.process.hasCrashed || t.hasEnded && t.endedAt < t.sentAt:
+	case t.isFromScheduler:
+		t.deliverBytes(t.request.Length)
 	case s.now < s.originDownUntil:
 		t.reject(0, workercore.FaultTransient, "the origin answered 503")
 	case s.now < t.process.host.originDeniesUntil:
@@ -167,7 +172,7 @@ func (t *transfer) receiveBytes(byteCount int64) {
 	p.s.checker.checkWireBytes(p.host, byteCount)
 	p.s.checker.movedBytes += byteCount
 	p.s.recorder.AddBytesMoved(nodeprotocol.GetCategory(t.request.Order.Reason), byteCount)
-	if t.peer == nil {
+	if t.peer == nil && !t.isFromScheduler {
 		p.s.recorder.AddOriginBytes(byteCount)
 	}
 	if p.isPaused() {

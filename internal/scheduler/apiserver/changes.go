@@ -66,7 +66,11 @@ func (s *apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChange
 }
 
 func (s *apiService) submitChanges(ctx context.Context, message submission.Request, requests []*pb.ChangeRequest) (answers []submission.Answer, err error) {
-	answers, err = s.submitter.SubmitChanges(ctx, message, requests)
+	if single, _ := message.(*pb.SubmitChangeRequest); len(single.GetContent()) > 0 {
+		answers, err = s.submitInlineObject(ctx, single)
+	} else {
+		answers, err = s.submitter.SubmitChanges(ctx, message, requests)
+	}
 	for index, answer := range answers {
 		// Only a repetition has a visible addition. Concurrent attempts share its message.
 		if answer.Change.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE && answer.Change.GetAddedCount() > 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/calllimit"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/leadercommit"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcache"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcheck"
 	"github.com/fathom-archive/chunksched/internal/scheduler/peers"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process"
@@ -29,11 +30,12 @@ const maxAPICalls = 1024
 
 // Config has the parts of the scheduler that a Service calls.
 type Config struct {
-	Peers     *peers.Client
-	Committer *leadercommit.Committer
-	Objects   *objectcheck.Checker
-	Recovery  *recovery.Manager
-	Origins   *origin.Set
+	Peers       *peers.Client
+	Committer   *leadercommit.Committer
+	Objects     *objectcheck.Checker
+	ObjectCache *objectcache.Cache
+	Recovery    *recovery.Manager
+	Origins     *origin.Set
 }
 
 // Service serves the API.
@@ -42,21 +44,22 @@ type Service struct{ handler *apiService }
 // apiService implements SchedulerService on the leader. A method that returns
 // consensus.ErrNotLeader has had no effect, and is repeated on the next leader.
 type apiService struct {
-	process   *process.Process
-	driver    *driver.Driver
-	peers     *peers.Client
-	committer *leadercommit.Committer
-	submitter *submission.Submitter
-	objects   *objectcheck.Checker
-	recovery  *recovery.Manager
-	origins   *origin.Set
+	process     *process.Process
+	driver      *driver.Driver
+	peers       *peers.Client
+	committer   *leadercommit.Committer
+	submitter   *submission.Submitter
+	objects     *objectcheck.Checker
+	objectCache *objectcache.Cache
+	recovery    *recovery.Manager
+	origins     *origin.Set
 }
 
 // NewService opens no connection.
 func NewService(process *process.Process, driver *driver.Driver, config Config) Service {
 	s := &apiService{
 		process: process, driver: driver, peers: config.Peers, committer: config.Committer,
-		objects: config.Objects, recovery: config.Recovery, origins: config.Origins,
+		objects: config.Objects, objectCache: config.ObjectCache, recovery: config.Recovery, origins: config.Origins,
 	}
 	s.submitter = submission.NewSubmitter(process, driver, config.Committer, s.checkChange)
 	return Service{s}

@@ -127,9 +127,15 @@ func (c *Catalog) IsInheritedUpload(object *pb.OriginObject) bool {
 }
 
 func (c *Catalog) applyAddUpload(effect *pb.AddUpload) {
-	entry, found := c.getUpload(c.FindUpload(effect.GetContentUrl()))
+	ownURL := effect.GetContentUrl() + "." + effect.GetToken()
+	reusedURL := ownURL
+	if !effect.GetIsStored() {
+		reusedURL = c.FindUpload(effect.GetContentUrl())
+	}
+	entry, found := c.getUpload(reusedURL)
 	if !found {
-		entry = upload{url: effect.GetContentUrl() + "." + effect.GetToken(), size: effect.GetSize()}
+		// The name may have been collected since the object was stored. Its submission is then refused.
+		entry = upload{url: ownURL, size: effect.GetSize(), isCollected: effect.GetIsStored() && c.IsCollected(ownURL)}
 	}
 	entry.usedAt, entry.awaitsSubmission = c.commit.Elapsed, true
 	c.setUpload(entry)

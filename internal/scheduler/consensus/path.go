@@ -71,8 +71,16 @@ func (p *pathState) observeEntry(kind entryKind, entry *raft.Log) {
 	}
 }
 
-// GetStoreLatency returns that of this node's fastest recent request to the object store, or zero if it is unknown.
-func (n *Node) GetStoreLatency() time.Duration { return n.path.storeLatency.getMinimum() }
+// GetStoreLatency returns that of the member's fastest recent request to the object store, or zero if it is unknown.
+func (n *Node) GetStoreLatency(name string) time.Duration {
+	if name == n.config.Name {
+		return n.path.storeLatency.getMinimum()
+	}
+	if status := n.peers[name].getStatus(); status != nil {
+		return status.StoreLatency
+	}
+	return 0
+}
 
 // getPathLatency returns zero if it is unknown.
 func (n *Node) getPathLatency() time.Duration {
@@ -103,7 +111,7 @@ func (n *Node) measureStoreLatency() {
 			n.path.storeLatency.addSample(time.Since(startedAt), err)
 		}
 		cancel()
-		if interval = pathProbeInterval; err == nil && n.GetStoreLatency() == 0 {
+		if interval = pathProbeInterval; err == nil && n.path.storeLatency.getMinimum() == 0 {
 			interval /= 4 * latencySampleCount
 		}
 	}

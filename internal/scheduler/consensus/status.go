@@ -61,6 +61,7 @@ type nodeStatus struct {
 	DiskLatency      time.Duration     `json:"disk_latency"`
 	CallLatency      time.Duration     `json:"call_latency"`
 	PathLatency      time.Duration     `json:"path_latency"`
+	StoreLatency     time.Duration     `json:"store_latency"`
 	Problem          string            `json:"problem"`
 	Remedy           string            `json:"remedy"`
 	NeedsBothPeers   bool              `json:"needs_both_peers"`
@@ -114,7 +115,7 @@ func (n *Node) buildStatus() *nodeStatus {
 	}
 	status.DiskLatency, _ = n.store.disk.getLatency()
 	_, status.CallLatency = n.calls.getLatencies()
-	status.PathLatency = n.getPathLatency()
+	status.PathLatency, status.StoreLatency = n.getPathLatency(), n.path.storeLatency.getMinimum()
 	return status
 }
 

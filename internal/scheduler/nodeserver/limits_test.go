@@ -20,7 +20,7 @@ import (
 
 func newIdleService(t *testing.T) *Service {
 	owner := processtest.New(t)
-	return NewService(owner, driver.New(owner, schedulercore.Config{}, schedulercore.NewMachine(placement.New()), nil), nil, nil)
+	return NewService(owner, driver.New(owner, schedulercore.Config{}, schedulercore.NewMachine(placement.New()), nil), nil, nil, nil)
 }
 
 func TestFullOutboxEndsStreamWithoutGap(t *testing.T) {

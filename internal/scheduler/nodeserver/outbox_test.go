@@ -17,7 +17,7 @@ import (
 func TestOnlyPeriodicHeartbeatsAreSpreadOverTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		values := settings.Default()
-		s := NewService(processtest.New(t), nil, nil, nil)
+		s := NewService(processtest.New(t), nil, nil, nil, nil)
 		type delivery struct {
 			update *pb.WorkerUpdate
 			sentAt time.Time

@@ -22,7 +22,7 @@ func TestOrderOfAJoinNamesHoldersWithinTheMessageLimit(t *testing.T) {
 	f := placementtest.New(t, nil)
 	heldVersion := f.AddVisible(0, 10, 1, f.AddWorkers(3, 1000)...).ID()
 	machine := schedulercore.NewMachine(f.State)
-	s := NewService(owner, driver.New(owner, schedulercore.Config{}, machine, nil), nil, nil)
+	s := NewService(owner, driver.New(owner, schedulercore.Config{}, machine, nil), nil, nil, nil)
 	expected, err := s.GetChunkSources(t.Context(), &pb.GetChunkSourcesRequest{Version: heldVersion, PeersOnly: true})
 	require.NoError(t, err)
 	require.NotEmpty(t, expected.GetPeers())

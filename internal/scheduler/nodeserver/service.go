@@ -13,6 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/handshake"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcache"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process"
 	"github.com/fathom-archive/chunksched/internal/scheduler/reports"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -24,6 +25,7 @@ type Service struct {
 	driver         *driver.Driver
 	handshakes     *handshake.Limiter
 	origins        *origin.Set
+	objectCache    *objectcache.Cache
 	reportLimiters reports.Limiters
 	transfers      transferTable
 	fullSnapshots  prometheus.Counter
@@ -38,9 +40,9 @@ type Service struct {
 }
 
 // NewService registers its metric with process.
-func NewService(process *process.Process, driver *driver.Driver, handshakes *handshake.Limiter, origins *origin.Set) *Service {
+func NewService(process *process.Process, driver *driver.Driver, handshakes *handshake.Limiter, origins *origin.Set, objectCache *objectcache.Cache) *Service {
 	return &Service{
-		process: process, driver: driver, handshakes: handshakes, origins: origins,
+		process: process, driver: driver, handshakes: handshakes, origins: origins, objectCache: objectCache,
 		reportLimiters: reports.NewLimiters(), streams: map[schedulercore.StreamID]*outbox{},
 		pageSlots: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))), scanSlots: semaphore.NewWeighted(1),
 		fullSnapshots: process.NewCounter("full_snapshots_total", "Full snapshots sent to gateways."),

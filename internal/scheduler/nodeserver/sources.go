@@ -74,7 +74,7 @@ func (s *Service) attachSources(ctx context.Context, update *pb.WorkerUpdate) *p
 			continue
 		}
 		chunk := entry.GetDownload().GetChunk()
-		sources := &pb.GetChunkSourcesResponse{Url: chunk.GetUrl(), PatchUrl: chunk.GetPatch().GetUrl()}
+		sources := &pb.GetChunkSourcesResponse{Url: chunk.GetUrl(), PatchUrl: chunk.GetPatch().GetUrl(), IsCached: s.objectCache.HasObject(chunk.GetUrl())}
 		if err := s.resolveURLs(ctx, sources); err != nil {
 			break // The worker gets the error from GetChunkSources.
 		}

@@ -8,20 +8,21 @@ import (
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-// connectionsPerLink lets about 100 kB arrive in half a round trip. An idle TCP connection sends 14 kB before it waits for an acknowledgement.
-const connectionsPerLink = 8
+// ConnectionsPerLink lets about 100 kB arrive in half a round trip. An idle TCP connection sends 14 kB before it waits for an acknowledgement.
+const ConnectionsPerLink = 8
 
 // Link has lasting connections to another scheduler, for calls that a change waits for.
 type Link struct {
+	Name      string
 	address   string
 	cancel    context.CancelFunc
-	services  [connectionsPerLink]api.PeerServiceClient
+	services  [ConnectionsPerLink]api.PeerServiceClient
 	callCount atomic.Uint64
 }
 
 // GetService uses the connections in turn, so a call every few seconds keeps all of them open.
 func (l *Link) GetService() api.PeerServiceClient {
-	return l.services[l.callCount.Add(1)%connectionsPerLink]
+	return l.services[l.callCount.Add(1)%ConnectionsPerLink]
 }
 
 // ListLinks returns one link for each other scheduler. It does not block.
@@ -46,7 +47,7 @@ func (c *Client) ListLinks() (links []*Link) {
 
 func (c *Client) openLink(name, address string) *Link {
 	ctx, cancel := context.WithCancel(c.process.Context)
-	link := &Link{address: address, cancel: cancel}
+	link := &Link{Name: name, address: address, cancel: cancel}
 	for index := range link.services {
 		service := c.NewPeerService(ctx, name, address)
 		link.services[index] = service

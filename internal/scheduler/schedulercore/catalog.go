@@ -16,17 +16,29 @@ import (
 func (c *Core) ListDatasets() *pb.ListDatasetsResponse {
 	response, partSize := &pb.ListDatasetsResponse{}, c.getPartSize()
 	for dataset := range c.state.Datasets() {
-		definition := dataset.ToProto()
-		// A client then checks its file against the first chunk, even while that is pending.
-		definition.Format = dataset.GetExpectedFormat()
-		if c.state.AllowsParts(dataset) {
-			definition.PartSize = partSize
-		}
 		response.Datasets = append(response.Datasets, &pb.DatasetInfo{
-			Dataset: definition, VisibleChunks: dataset.VisibleChunks(), VisibleBytes: dataset.VisibleBytes(),
+			Dataset: c.describeDataset(dataset, partSize), VisibleChunks: dataset.VisibleChunks(), VisibleBytes: dataset.VisibleBytes(),
 		})
 	}
 	return response
+}
+
+// DescribeDataset is ListDatasets for one dataset, in constant time. Its part size is that of the last periodic barrier.
+func (c *Core) DescribeDataset(dataset catalog.Dataset) *pb.Dataset {
+	if c.partSize == 0 || c.partSizeElapsed != c.state.Elapsed() {
+		c.partSize, c.partSizeElapsed = c.getPartSize(), c.state.Elapsed()
+	}
+	return c.describeDataset(dataset, c.partSize)
+}
+
+func (c *Core) describeDataset(dataset catalog.Dataset, partSize int64) *pb.Dataset {
+	definition := dataset.ToProto()
+	// A client then checks its file against the first chunk, even while that is pending.
+	definition.Format = dataset.GetExpectedFormat()
+	if c.state.AllowsParts(dataset) {
+		definition.PartSize = partSize
+	}
+	return definition
 }
 
 // ListChunks returns a page of visible chunks.

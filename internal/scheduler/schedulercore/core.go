@@ -130,6 +130,9 @@ type Core struct {
 	// sharedSnapshots are those that gateways get in full, by number.
 	sharedSnapshots []sharedSnapshot
 	retiredReplicas retiredReplicaCache
+	// partSize caches getPartSize until the committed time exceeds partSizeElapsed.
+	partSize        int64
+	partSizeElapsed time.Duration
 	// leader is nil on a follower.
 	leader *leader
 }

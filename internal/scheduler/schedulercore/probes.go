@@ -42,6 +42,8 @@ type Probe struct {
 	Target *pb.InspectWorkerRequest
 	// IsBackground means that the worker has another path, so that nothing waits for the result.
 	IsBackground bool
+	// IsAwaited means that a change may wait for the result, so that all schedulers should try at once.
+	IsAwaited bool
 }
 
 // pathState is the leader's knowledge of the paths to one incarnation.
@@ -135,6 +137,7 @@ func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
 func (l *leader) startProbe(tracker *workerTracker, probe Probe) {
 	if isProbing := &tracker.reachability.isProbing[probe.Kind]; !*isProbing {
 		*isProbing, probe.Session, probe.Target.Name = true, tracker.worker.Session(), tracker.worker.Name()
+		probe.IsAwaited = tracker.reachability.isNextProbeAwaited && !probe.IsBackground
 		l.core.output.Probe(probe)
 	}
 }

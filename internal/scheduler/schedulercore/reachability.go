@@ -20,6 +20,8 @@ import (
 type reachability struct {
 	pathState
 	nextProbeAt time.Duration
+	// isNextProbeAwaited is set during probeAhead.
+	isNextProbeAwaited bool
 	// probeResult is that of the last probe until it is committed: "" for success.
 	probeResult *string
 	// A successful probe admits new copies and a return from the dead until validUntil, and is repeated at periodicProbeAt.
@@ -56,8 +58,9 @@ func (t *workerTracker) awaitsProbe(now time.Duration) bool {
 // probeAhead starts the probe that an urgent download will need at its end, so that no publication waits for it.
 func (l *leader) probeAhead(tracker *workerTracker, reason pb.Reason, now time.Duration) {
 	if r := &tracker.reachability; !nodeprotocol.Precedes(pb.Reason_REASON_CHANGE, reason) && now+l.getProbeLeadTime() >= r.validUntil && tracker.worker.IsReachable() {
-		r.periodicProbeAt = now
+		r.periodicProbeAt, r.isNextProbeAwaited = now, true
 		l.probeWorker(tracker, now)
+		r.isNextProbeAwaited = false
 	}
 }
 

@@ -20,7 +20,8 @@ const largeSubmissionBytes = 256 << 10
 // IsLarge reports whether request is a submission that needs no leader on the scheduler that receives it.
 func IsLarge(request proto.Message) bool {
 	message, isSubmission := request.(Request)
-	return isSubmission && !message.GetDryRun() && proto.Size(request) > largeSubmissionBytes
+	single, _ := request.(*pb.SubmitChangeRequest)
+	return isSubmission && !message.GetDryRun() && len(single.GetContent()) == 0 && proto.Size(request) > largeSubmissionBytes
 }
 
 // commitEntry returns the outcome of each effect that command applies.

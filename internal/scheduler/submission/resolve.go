@@ -34,6 +34,9 @@ type submission struct {
 	call *pb.Call
 	// checkErr is the refusal of checkRequest.
 	checkErr error
+	// hasObject means that the object has arrived with the request. registration follows its storage, and precedes the request's effect.
+	hasObject    bool
+	registration *pb.CatalogEffect
 
 	change *pb.Change
 	err    error
@@ -125,6 +128,9 @@ func (c *submissionCall) processBatch(ctx context.Context, batch []*submission) 
 			return 0, nil, err
 		}
 		for index, outcome := range outcomes {
+			if proposed[index] == nil {
+				continue
+			}
 			// A repeated last fragment is unavailable. The next resolution finds its receipt.
 			if catalog.HasErrorCode(outcome.Err, catalog.Stale) || command.GetStageEffect() != nil && catalog.HasErrorCode(outcome.Err, catalog.Unavailable) {
 				stale = append(stale, proposed[index])
@@ -143,7 +149,7 @@ func (c *submissionCall) processBatch(ctx context.Context, batch []*submission) 
 	return len(batch), stale, err
 }
 
-// resolveBatch answers each submission as a dry run does. Those in proposed need their effects committed.
+// resolveBatch answers each submission as a dry run does. Those in proposed need their effects committed, and it has nil for a registration.
 func (c *submissionCall) resolveBatch(batch []*submission) (proposed []*submission, effects []*pb.CatalogEffect, err error) {
 	parsed := make([]catalog.ParsedChange, len(batch))
 	for index, s := range batch {
@@ -155,6 +161,9 @@ func (c *submissionCall) resolveBatch(batch []*submission) (proposed []*submissi
 	}
 	textBytes := 0
 	for index, s := range batch {
+		if s.registration != nil {
+			proposed, effects = append(proposed, nil), append(effects, s.registration)
+		}
 		effect := resolutions[index].Effect
 		if effect == nil {
 			continue
@@ -201,7 +210,7 @@ func (c *submissionCall) resolveSubmission(view driver.View, s *submission, pars
 	switch {
 	case s.checkErr == nil:
 		resolution, s.err = current.ResolveParsedChange(parsed, c.caller.Name, view.State.Number())
-	case c.caller.CanPublish(s.request.GetDataset()):
+	case !s.hasObject && c.caller.CanPublish(s.request.GetDataset()):
 		// An earlier attempt may have passed the check.
 		if resolution.Change, s.err = current.FindRepetition(s.request); resolution.Change == nil {
 			s.err = cmp.Or(s.err, s.checkErr)

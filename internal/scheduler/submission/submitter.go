@@ -10,7 +10,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apicall"
-	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
 	"github.com/fathom-archive/chunksched/internal/scheduler/calllimit"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
@@ -61,6 +60,18 @@ type Request interface {
 
 // SubmitChanges answers each request, in order.
 func (s *Submitter) SubmitChanges(ctx context.Context, message Request, requests []*pb.ChangeRequest) ([]Answer, error) {
+	return s.submitChanges(ctx, message, requests, func(ctx context.Context, checked *submission) error {
+		if !message.GetValidatedRoots() {
+			s.omitUnvalidatedRoots(checked.request)
+		}
+		return s.checkRequest(ctx, checked.request)
+	})
+}
+
+// prepareFunc may complete a submission that has its receipt key, or refuse it.
+type prepareFunc func(ctx context.Context, checked *submission) error
+
+func (s *Submitter) submitChanges(ctx context.Context, message Request, requests []*pb.ChangeRequest, prepare prepareFunc) ([]Answer, error) {
 	if len(requests) > maxBatchChanges {
 		return nil, connect.Errorf(connect.CodeResourceExhausted, "the request has %d changes, above the limit of %d", len(requests), maxBatchChanges)
 	}
@@ -70,7 +81,7 @@ func (s *Submitter) SubmitChanges(ctx context.Context, message Request, requests
 	if err := calllimit.ReserveWorkingMemory(ctx, memoryPerChange*len(requests)); err != nil {
 		return nil, err
 	}
-	submissions, err := s.checkRequests(ctx, message, requests)
+	submissions, err := s.checkRequests(ctx, message, requests, prepare)
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
@@ -103,7 +114,7 @@ func (s *Submitter) SubmitChanges(ctx context.Context, message Request, requests
 }
 
 // checkRequests fails only for a reason that applies to the whole call.
-func (s *Submitter) checkRequests(ctx context.Context, message Request, requests []*pb.ChangeRequest) ([]*submission, error) {
+func (s *Submitter) checkRequests(ctx context.Context, message Request, requests []*pb.ChangeRequest, prepare prepareFunc) ([]*submission, error) {
 	submissions, author := make([]*submission, len(requests)), apicall.GetCaller(ctx).Name
 	_, clusterErr := driver.ReadLocal(s.driver, func(view driver.View) (any, error) { return nil, view.Core.CheckNotAwaitingRestore(view.Now) })
 	for index, request := range requests {
@@ -118,11 +129,8 @@ func (s *Submitter) checkRequests(ctx context.Context, message Request, requests
 		if !message.GetDryRun() {
 			checked.call.ReceiptKey = computeReceiptKey(author, message.GetCallId(), index, request)
 		}
-		if !message.GetValidatedRoots() {
-			s.omitUnvalidatedRoots(request)
-		}
-		if err := cmp.Or(s.checkRequest(ctx, request), clusterErr); err != nil {
-			if checked.checkErr = apierror.ConvertToRefusal(err); checked.checkErr == nil {
+		if err := cmp.Or(prepare(ctx, checked), clusterErr); err != nil {
+			if checked.checkErr = convertCheckError(err); checked.checkErr == nil {
 				return nil, err
 			}
 		}

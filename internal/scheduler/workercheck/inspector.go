@@ -59,9 +59,9 @@ func (i *Inspector) passesOnPeer(request *pb.InspectWorkerRequest, timeout time.
 }
 
 // InspectWorker implements PeerService.
-func (i *Inspector) InspectWorker(_ context.Context, request *pb.InspectWorkerRequest) (*pb.InspectWorkerResponse, error) {
+func (i *Inspector) InspectWorker(ctx context.Context, request *pb.InspectWorkerRequest) (*pb.InspectWorkerResponse, error) {
 	if len(request.GetCopies()) == 0 {
-		return &pb.InspectWorkerResponse{}, i.probeWorker(request)
+		return &pb.InspectWorkerResponse{}, i.probeWorker(ctx, request)
 	}
 	audit := schedulercore.Audit{Name: request.GetName(), Address: request.GetAddress(), Relays: request.GetRelays()}
 	for _, found := range request.GetCopies() {

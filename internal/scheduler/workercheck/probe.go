@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/hedge"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -17,6 +19,8 @@ const (
 	// Background probes mostly wait for their timeouts, so they have slots of their own.
 	maxBackgroundProbes = 32
 	maxProbeHeaderBytes = 4 << 10
+	// peerProbeDelay exceeds the probe of a worker at this scheduler's site.
+	peerProbeDelay = 25 * time.Millisecond
 )
 
 // Probe implements schedulercore.Output. A probe that is still queued at the end of
@@ -40,7 +44,7 @@ func (i *Inspector) Probe(probe schedulercore.Probe) {
 			slots.Release(1)
 			return
 		}
-		err := i.probeWorker(probe.Target)
+		err := i.raceProbes(probe)
 		if err != nil && isRepeated && i.passesOnPeer(probe.Target, i.process.GetTimeout()) {
 			err = nil
 		}
@@ -51,8 +55,31 @@ func (i *Inspector) Probe(probe schedulercore.Probe) {
 	})
 }
 
-func (i *Inspector) probeWorker(request *pb.InspectWorkerRequest) error {
+// raceProbes returns this scheduler's error, unless another one reaches the worker of an awaited probe. A probe
+// takes three round trips, so one beside the worker saves two of them.
+func (i *Inspector) raceProbes(probe schedulercore.Probe) (err error) {
+	if !probe.IsAwaited {
+		return i.probeWorker(i.process.Context, probe.Target)
+	}
 	ctx, cancel := context.WithTimeout(i.process.Context, i.process.GetTimeout())
+	defer cancel()
+	links := i.peers.ListLinks()
+	_, failures := hedge.Race(ctx, 1+len(links), peerProbeDelay, func(ctx context.Context, index int, startNext func()) (any, error) {
+		if index == 0 {
+			err = i.probeWorker(ctx, probe.Target)
+			return nil, err
+		}
+		startNext()
+		return links[index-1].GetService().InspectWorker(ctx, probe.Target)
+	}, nil)
+	if failures == nil {
+		return nil
+	}
+	return err
+}
+
+func (i *Inspector) probeWorker(ctx context.Context, request *pb.InspectWorkerRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, i.process.GetTimeout())
 	defer cancel()
 	client := i.newWorkerClient(workerdial.Target{Name: request.GetName(), Address: request.GetAddress(), Relays: request.GetRelays(), Forwarders: request.GetForwarders()})
 	client.transport.DisableKeepAlives = true

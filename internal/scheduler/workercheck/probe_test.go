@@ -28,7 +28,7 @@ func TestProbeCachesNoTLSSession(t *testing.T) {
 		resumptions <- request.TLS.DidResume
 	}))
 	for range 2 {
-		require.NoError(t, s.probeWorker(&pb.InspectWorkerRequest{Name: "worker", Address: address}))
+		require.NoError(t, s.probeWorker(t.Context(), &pb.InspectWorkerRequest{Name: "worker", Address: address}))
 		assert.False(t, <-resumptions)
 	}
 }

@@ -31,6 +31,19 @@ func (c *Client) GetChunkPeers(ctx context.Context, version uint64) (*pb.GetChun
 		chunkschedv1connect.NodeServiceClient.GetChunkSources, &pb.GetChunkSourcesRequest{Version: version, PeersOnly: true})
 }
 
+// ReadCachedObject asks only the stream's scheduler. Without a stream, the error has connect.CodeNotFound.
+func (c *Client) ReadCachedObject(ctx context.Context, request *pb.ReadCachedObjectRequest) ([]byte, error) {
+	shared := c.established.Load()
+	if shared == nil {
+		return nil, connect.NewError(connect.CodeNotFound, "the worker has no stream")
+	}
+	response, err := callScheduler(ctx, c, shared, shared.address, chunkschedv1connect.NodeServiceClient.ReadCachedObject, request)
+	if err == nil && int64(len(response.GetData())) != request.GetLength() {
+		err = fmt.Errorf("scheduler %s has sent %d bytes, expected %d", shared.address, len(response.GetData()), request.GetLength())
+	}
+	return response.GetData(), err
+}
+
 // FindVersionsByHash asks each scheduler in turn, like GetChunkSources.
 func (c *Client) FindVersionsByHash(ctx context.Context, sha256 []string) (*pb.FindVersionsResponse, error) {
 	return callSchedulers(ctx, c, 0, "find versions by hash", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{Sha256: sha256})

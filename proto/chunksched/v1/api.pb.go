@@ -1705,8 +1705,13 @@ type SubmitChangeRequest struct {
 	AllowShrink bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
 	// The caller has validated the rows of each chunk that has a root. That replaces ChunkSpec.validated_keys, which a leader of v0.4.0 refuses.
 	ValidatedRoots bool `protobuf:"varint,21,opt,name=validated_roots,json=validatedRoots,proto3" json:"validated_roots,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The object of the change's only addition, of up to 1 MiB. That addition needs only start and end, and has no url.
+	// The leader validates the object and stores it in the origin, and then submits the change.
+	Content []byte `protobuf:"bytes,22,opt,name=content,proto3" json:"content,omitempty"`
+	// With content: refuses a change that repeats an earlier one, or whose content is visible.
+	RequiresNewVersion bool `protobuf:"varint,23,opt,name=requires_new_version,json=requiresNewVersion,proto3" json:"requires_new_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SubmitChangeRequest) Reset() {
@@ -1777,6 +1782,20 @@ func (x *SubmitChangeRequest) GetAllowShrink() bool {
 func (x *SubmitChangeRequest) GetValidatedRoots() bool {
 	if x != nil {
 		return x.ValidatedRoots
+	}
+	return false
+}
+
+func (x *SubmitChangeRequest) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *SubmitChangeRequest) GetRequiresNewVersion() bool {
+	if x != nil {
+		return x.RequiresNewVersion
 	}
 	return false
 }
@@ -5410,7 +5429,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x13GetSnapshotResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xfa\x01\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xc6\x02\n" +
 	"\x13SubmitChangeRequest\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x06change\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
@@ -5418,7 +5437,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
 	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12'\n" +
-	"\x0fvalidated_roots\x18\x15 \x01(\bR\x0evalidatedRootsJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15\"E\n" +
+	"\x0fvalidated_roots\x18\x15 \x01(\bR\x0evalidatedRoots\x12\x18\n" +
+	"\acontent\x18\x16 \x01(\fR\acontent\x120\n" +
+	"\x14requires_new_version\x18\x17 \x01(\bR\x12requiresNewVersionJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15\"E\n" +
 	"\x14SubmitChangeResponse\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xf7\x01\n" +
 	"\x14SubmitChangesRequest\x126\n" +

@@ -1671,8 +1671,10 @@ type AddUpload struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ContentUrl string                 `protobuf:"bytes,1,opt,name=content_url,json=contentUrl,proto3" json:"content_url,omitempty"`
 	// Random.
-	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Size          int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Size  int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The object exists under this token, so no other one is reused.
+	IsStored      bool `protobuf:"varint,4,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1726,6 +1728,13 @@ func (x *AddUpload) GetSize() int64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *AddUpload) GetIsStored() bool {
+	if x != nil {
+		return x.IsStored
+	}
+	return false
 }
 
 // ArchiveLocation is where the catalog is archived. It is recorded once the store has refused a second write of one key.
@@ -3266,7 +3275,9 @@ type EndedChange struct {
 	// An encoded RevertContents, if the change became visible. Only a revert decodes it.
 	Contents []byte `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
 	// From command version 5: an encoded StampedKeys, if the change became visible or was cancelled.
-	StampedKeys   []byte `protobuf:"bytes,501,opt,name=stamped_keys,json=stampedKeys,proto3" json:"stamped_keys,omitempty"`
+	StampedKeys []byte `protobuf:"bytes,501,opt,name=stamped_keys,json=stampedKeys,proto3" json:"stamped_keys,omitempty"`
+	// From command version 6: it added one chunk and removed none, so it displaces only others that did.
+	IsAppend      bool `protobuf:"varint,502,opt,name=is_append,json=isAppend,proto3" json:"is_append,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3320,6 +3331,13 @@ func (x *EndedChange) GetStampedKeys() []byte {
 		return x.StampedKeys
 	}
 	return nil
+}
+
+func (x *EndedChange) GetIsAppend() bool {
+	if x != nil {
+		return x.IsAppend
+	}
+	return false
 }
 
 // StampedKeys has exactly the keys that a change has stamped. It is empty only if the change requested no key.
@@ -3909,12 +3927,13 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06format\x18\x03 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\\\n" +
 	"\x0eSetObjectState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\"V\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\"s\n" +
 	"\tAddUpload\x12\x1f\n" +
 	"\vcontent_url\x18\x01 \x01(\tR\n" +
 	"contentUrl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"O\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1b\n" +
+	"\tis_stored\x18\x04 \x01(\bR\bisStored\"O\n" +
 	"\x0fArchiveLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
 	"\x10inherits_uploads\x18\xf5\x03 \x01(\bR\x0finheritsUploads\"8\n" +
@@ -4079,11 +4098,12 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"merged_ids\x18\x10 \x03(\x04R\tmergedIds\x12!\n" +
 	"\fshared_count\x18\x11 \x01(\rR\vsharedCount\x12%\n" +
 	"\x0eshared_changes\x18\x12 \x03(\x04R\rsharedChanges\x12\x1c\n" +
-	"\twithdrawn\x18\x13 \x01(\bR\twithdrawn\"|\n" +
+	"\twithdrawn\x18\x13 \x01(\bR\twithdrawn\"\x9a\x01\n" +
 	"\vEndedChange\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06status\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\"\n" +
-	"\fstamped_keys\x18\xf5\x03 \x01(\fR\vstampedKeys\"]\n" +
+	"\fstamped_keys\x18\xf5\x03 \x01(\fR\vstampedKeys\x12\x1c\n" +
+	"\tis_append\x18\xf6\x03 \x01(\bR\bisAppend\"]\n" +
 	"\vStampedKeys\x12/\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x17.chunksched.v1.KeyRangeR\x06ranges\x12\x1d\n" +
 	"\n" +

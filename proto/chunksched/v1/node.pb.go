@@ -2241,7 +2241,9 @@ type GetChunkSourcesResponse struct {
 	// Like url, for the version's patch. Empty if it has none.
 	PatchUrl string `protobuf:"bytes,3,opt,name=patch_url,json=patchUrl,proto3" json:"patch_url,omitempty"`
 	// The replica floor of the version's dataset. Zero means unknown.
-	ReplicaFloor  uint32 `protobuf:"varint,4,opt,name=replica_floor,json=replicaFloor,proto3" json:"replica_floor,omitempty"`
+	ReplicaFloor uint32 `protobuf:"varint,4,opt,name=replica_floor,json=replicaFloor,proto3" json:"replica_floor,omitempty"`
+	// In a DownloadOrder: the scheduler that sent it has the origin's object in memory.
+	IsCached      bool `protobuf:"varint,5,opt,name=is_cached,json=isCached,proto3" json:"is_cached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2304,6 +2306,222 @@ func (x *GetChunkSourcesResponse) GetReplicaFloor() uint32 {
 	return 0
 }
 
+func (x *GetChunkSourcesResponse) GetIsCached() bool {
+	if x != nil {
+		return x.IsCached
+	}
+	return false
+}
+
+// The range is one of the origin's object.
+type ReadCachedObjectRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCachedObjectRequest) Reset() {
+	*x = ReadCachedObjectRequest{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCachedObjectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCachedObjectRequest) ProtoMessage() {}
+
+func (x *ReadCachedObjectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCachedObjectRequest.ProtoReflect.Descriptor instead.
+func (*ReadCachedObjectRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReadCachedObjectRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReadCachedObjectRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReadCachedObjectRequest) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+type ReadCachedObjectResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCachedObjectResponse) Reset() {
+	*x = ReadCachedObjectResponse{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCachedObjectResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCachedObjectResponse) ProtoMessage() {}
+
+func (x *ReadCachedObjectResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCachedObjectResponse.ProtoReflect.Descriptor instead.
+func (*ReadCachedObjectResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReadCachedObjectResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ObjectPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	ObjectSize    int64                  `protobuf:"varint,2,opt,name=object_size,json=objectSize,proto3" json:"object_size,omitempty"`
+	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectPiece) Reset() {
+	*x = ObjectPiece{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectPiece) ProtoMessage() {}
+
+func (x *ObjectPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectPiece.ProtoReflect.Descriptor instead.
+func (*ObjectPiece) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ObjectPiece) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ObjectPiece) GetObjectSize() int64 {
+	if x != nil {
+		return x.ObjectSize
+	}
+	return 0
+}
+
+func (x *ObjectPiece) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ObjectPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type CacheObjectPieceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheObjectPieceResponse) Reset() {
+	*x = CacheObjectPieceResponse{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheObjectPieceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheObjectPieceResponse) ProtoMessage() {}
+
+func (x *CacheObjectPieceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheObjectPieceResponse.ProtoReflect.Descriptor instead.
+func (*CacheObjectPieceResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+}
+
 type FindVersionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lower-case hexadecimal; at most nodeprotocol.MaxReportEntries.
@@ -2318,7 +2536,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2548,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2561,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -2380,7 +2598,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2610,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2623,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -2440,7 +2658,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2670,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2683,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -2495,7 +2713,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2725,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2738,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -2583,7 +2801,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2813,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2826,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2755,7 +2973,7 @@ type RetiredReplicaList struct {
 
 func (x *RetiredReplicaList) Reset() {
 	*x = RetiredReplicaList{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2985,7 @@ func (x *RetiredReplicaList) String() string {
 func (*RetiredReplicaList) ProtoMessage() {}
 
 func (x *RetiredReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2998,7 @@ func (x *RetiredReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredReplicaList.ProtoReflect.Descriptor instead.
 func (*RetiredReplicaList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RetiredReplicaList) GetReplicas() []*RetiredReplica {
@@ -2802,7 +3020,7 @@ type RetiredReplica struct {
 
 func (x *RetiredReplica) Reset() {
 	*x = RetiredReplica{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +3032,7 @@ func (x *RetiredReplica) String() string {
 func (*RetiredReplica) ProtoMessage() {}
 
 func (x *RetiredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +3045,7 @@ func (x *RetiredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredReplica.ProtoReflect.Descriptor instead.
 func (*RetiredReplica) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RetiredReplica) GetVersion() uint64 {
@@ -2862,7 +3080,7 @@ type JoinList struct {
 
 func (x *JoinList) Reset() {
 	*x = JoinList{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3092,7 @@ func (x *JoinList) String() string {
 func (*JoinList) ProtoMessage() {}
 
 func (x *JoinList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3105,7 @@ func (x *JoinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinList.ProtoReflect.Descriptor instead.
 func (*JoinList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *JoinList) GetJoins() []*Join {
@@ -2909,7 +3127,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3139,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3152,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Join) GetVersion() uint64 {
@@ -2969,7 +3187,7 @@ type UpdateFragment struct {
 
 func (x *UpdateFragment) Reset() {
 	*x = UpdateFragment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3199,7 @@ func (x *UpdateFragment) String() string {
 func (*UpdateFragment) ProtoMessage() {}
 
 func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3212,7 @@ func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateFragment.ProtoReflect.Descriptor instead.
 func (*UpdateFragment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UpdateFragment) GetData() []byte {
@@ -3058,7 +3276,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3288,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3301,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -3236,7 +3454,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3466,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3479,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -3344,7 +3562,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3574,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3587,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -3517,7 +3735,7 @@ type ReplicaUpdate struct {
 
 func (x *ReplicaUpdate) Reset() {
 	*x = ReplicaUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3747,7 @@ func (x *ReplicaUpdate) String() string {
 func (*ReplicaUpdate) ProtoMessage() {}
 
 func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3760,7 @@ func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaUpdate.ProtoReflect.Descriptor instead.
 func (*ReplicaUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplicaUpdate) GetVersion() uint64 {
@@ -3588,7 +3806,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3818,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3831,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -3713,7 +3931,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3943,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3956,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -3832,7 +4050,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +4062,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +4075,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3967,7 +4185,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4197,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4210,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -4061,7 +4279,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4291,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4304,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -4196,7 +4414,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4426,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4439,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -4321,7 +4539,7 @@ type WorkerPreemption struct {
 
 func (x *WorkerPreemption) Reset() {
 	*x = WorkerPreemption{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4551,7 @@ func (x *WorkerPreemption) String() string {
 func (*WorkerPreemption) ProtoMessage() {}
 
 func (x *WorkerPreemption) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4564,7 @@ func (x *WorkerPreemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPreemption.ProtoReflect.Descriptor instead.
 func (*WorkerPreemption) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WorkerPreemption) GetWorker() uint32 {
@@ -4386,7 +4604,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4398,7 +4616,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4411,7 +4629,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -4453,7 +4671,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4465,7 +4683,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4478,7 +4696,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -4503,7 +4721,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4515,7 +4733,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4746,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 // StoredSequence is the last record of an epoch whose write the archive's store has acknowledged.
@@ -4542,7 +4760,7 @@ type StoredSequence struct {
 
 func (x *StoredSequence) Reset() {
 	*x = StoredSequence{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4554,7 +4772,7 @@ func (x *StoredSequence) String() string {
 func (*StoredSequence) ProtoMessage() {}
 
 func (x *StoredSequence) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4567,7 +4785,7 @@ func (x *StoredSequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSequence.ProtoReflect.Descriptor instead.
 func (*StoredSequence) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StoredSequence) GetEpoch() uint64 {
@@ -4592,7 +4810,7 @@ type AnnounceStoredSequenceResponse struct {
 
 func (x *AnnounceStoredSequenceResponse) Reset() {
 	*x = AnnounceStoredSequenceResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4604,7 +4822,7 @@ func (x *AnnounceStoredSequenceResponse) String() string {
 func (*AnnounceStoredSequenceResponse) ProtoMessage() {}
 
 func (x *AnnounceStoredSequenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4617,7 +4835,7 @@ func (x *AnnounceStoredSequenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceStoredSequenceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceStoredSequenceResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 type ProbeOriginRequest struct {
@@ -4632,7 +4850,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +4862,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +4875,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -4682,7 +4900,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +4912,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +4925,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
 }
 
 // The fields are those of the leader's own check.
@@ -4723,7 +4941,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4735,7 +4953,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4748,7 +4966,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -4788,7 +5006,7 @@ type CountRowsRequest struct {
 
 func (x *CountRowsRequest) Reset() {
 	*x = CountRowsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +5018,7 @@ func (x *CountRowsRequest) String() string {
 func (*CountRowsRequest) ProtoMessage() {}
 
 func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +5031,7 @@ func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsRequest.ProtoReflect.Descriptor instead.
 func (*CountRowsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CountRowsRequest) GetObject() *ChunkSpec {
@@ -4833,7 +5051,7 @@ type CountRowsResponse struct {
 
 func (x *CountRowsResponse) Reset() {
 	*x = CountRowsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4845,7 +5063,7 @@ func (x *CountRowsResponse) String() string {
 func (*CountRowsResponse) ProtoMessage() {}
 
 func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4858,7 +5076,7 @@ func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsResponse.ProtoReflect.Descriptor instead.
 func (*CountRowsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CountRowsResponse) GetCounts() map[string]int64 {
@@ -4880,7 +5098,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[54]
+	mi := &file_chunksched_v1_node_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +5110,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[54]
+	mi := &file_chunksched_v1_node_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +5123,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -4939,7 +5157,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[55]
+	mi := &file_chunksched_v1_node_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4951,7 +5169,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[55]
+	mi := &file_chunksched_v1_node_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4964,7 +5182,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{55}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -4990,7 +5208,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[56]
+	mi := &file_chunksched_v1_node_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5002,7 +5220,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[56]
+	mi := &file_chunksched_v1_node_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5015,7 +5233,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{56}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -5061,7 +5279,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[57]
+	mi := &file_chunksched_v1_node_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5073,7 +5291,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[57]
+	mi := &file_chunksched_v1_node_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5086,7 +5304,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{57}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{61}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -5283,12 +5501,26 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x16GetChunkSourcesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"peers_only\x18\x02 \x01(\bR\tpeersOnly\"\xa1\x01\n" +
+	"peers_only\x18\x02 \x01(\bR\tpeersOnly\"\xbe\x01\n" +
 	"\x17GetChunkSourcesResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x122\n" +
 	"\x05peers\x18\x02 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\x05peers\x12\x1b\n" +
 	"\tpatch_url\x18\x03 \x01(\tR\bpatchUrl\x12#\n" +
-	"\rreplica_floor\x18\x04 \x01(\rR\freplicaFloor\"`\n" +
+	"\rreplica_floor\x18\x04 \x01(\rR\freplicaFloor\x12\x1b\n" +
+	"\tis_cached\x18\x05 \x01(\bR\bisCached\"c\n" +
+	"\x17ReadCachedObjectRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\".\n" +
+	"\x18ReadCachedObjectResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"l\n" +
+	"\vObjectPiece\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x1f\n" +
+	"\vobject_size\x18\x02 \x01(\x03R\n" +
+	"objectSize\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x1a\n" +
+	"\x18CacheObjectPieceResponse\"`\n" +
 	"\x13FindVersionsRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x03(\tR\x06sha256\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x1f\n" +
@@ -5535,15 +5767,17 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x18FAILURE_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13FAILURE_KIND_OBJECT\x10\x01\x12\x15\n" +
 	"\x11FAILURE_KIND_DISK\x10\x02\x12\x17\n" +
-	"\x13FAILURE_KIND_ACCESS\x10\x03\"\x04\b\x04\x10\x042\xe9\x02\n" +
+	"\x13FAILURE_KIND_ACCESS\x10\x03\"\x04\b\x04\x10\x042\xce\x03\n" +
 	"\vNodeService\x12M\n" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
-	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12W\n" +
-	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xe9\x04\n" +
+	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12c\n" +
+	"\x10ReadCachedObject\x12&.chunksched.v1.ReadCachedObjectRequest\x1a'.chunksched.v1.ReadCachedObjectResponse\x12W\n" +
+	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xc2\x05\n" +
 	"\vPeerService\x12S\n" +
 	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponse\x12f\n" +
-	"\x16AnnounceStoredSequence\x12\x1d.chunksched.v1.StoredSequence\x1a-.chunksched.v1.AnnounceStoredSequenceResponse\x12T\n" +
+	"\x16AnnounceStoredSequence\x12\x1d.chunksched.v1.StoredSequence\x1a-.chunksched.v1.AnnounceStoredSequenceResponse\x12W\n" +
+	"\x10CacheObjectPiece\x12\x1a.chunksched.v1.ObjectPiece\x1a'.chunksched.v1.CacheObjectPieceResponse\x12T\n" +
 	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponse\x12K\n" +
 	"\n" +
 	"HashObject\x12 .chunksched.v1.HashObjectRequest\x1a\x1b.chunksched.v1.ObjectReport\x12N\n" +
@@ -5564,7 +5798,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),                   // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                       // 1: chunksched.v1.FailureKind
@@ -5591,72 +5825,76 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*DownloadProgress)(nil),               // 22: chunksched.v1.DownloadProgress
 	(*GetChunkSourcesRequest)(nil),         // 23: chunksched.v1.GetChunkSourcesRequest
 	(*GetChunkSourcesResponse)(nil),        // 24: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),            // 25: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),           // 26: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),                   // 27: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),                 // 28: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),                  // 29: chunksched.v1.GatewayUpdate
-	(*RetiredReplicaList)(nil),             // 30: chunksched.v1.RetiredReplicaList
-	(*RetiredReplica)(nil),                 // 31: chunksched.v1.RetiredReplica
-	(*JoinList)(nil),                       // 32: chunksched.v1.JoinList
-	(*Join)(nil),                           // 33: chunksched.v1.Join
-	(*UpdateFragment)(nil),                 // 34: chunksched.v1.UpdateFragment
-	(*GatewayReport)(nil),                  // 35: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),                   // 36: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),                  // 37: chunksched.v1.SnapshotDelta
-	(*ReplicaUpdate)(nil),                  // 38: chunksched.v1.ReplicaUpdate
-	(*ChunkColumns)(nil),                   // 39: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),                  // 40: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),                   // 41: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),                    // 42: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),                   // 43: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),                   // 44: chunksched.v1.LeaderTimers
-	(*WorkerPreemption)(nil),               // 45: chunksched.v1.WorkerPreemption
-	(*WorkerPenalty)(nil),                  // 46: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                        // 47: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),         // 48: chunksched.v1.ForwardReportsResponse
-	(*StoredSequence)(nil),                 // 49: chunksched.v1.StoredSequence
-	(*AnnounceStoredSequenceResponse)(nil), // 50: chunksched.v1.AnnounceStoredSequenceResponse
-	(*ProbeOriginRequest)(nil),             // 51: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),            // 52: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),              // 53: chunksched.v1.HashObjectRequest
-	(*CountRowsRequest)(nil),               // 54: chunksched.v1.CountRowsRequest
-	(*CountRowsResponse)(nil),              // 55: chunksched.v1.CountRowsResponse
-	(*HashRangeRequest)(nil),               // 56: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),              // 57: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),           // 58: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),          // 59: chunksched.v1.InspectWorkerResponse
-	nil,                                    // 60: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                                    // 61: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	nil,                                    // 62: chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	nil,                                    // 63: chunksched.v1.CountRowsResponse.CountsEntry
-	(*Settings)(nil),                       // 64: chunksched.v1.Settings
-	(*WorkerContact)(nil),                  // 65: chunksched.v1.WorkerContact
-	(*RelayList)(nil),                      // 66: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),                   // 67: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),                      // 68: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),                      // 69: chunksched.v1.ChunkSpec
-	(Reason)(0),                            // 70: chunksched.v1.Reason
-	(*PartClaims)(nil),                     // 71: chunksched.v1.PartClaims
-	(*WorkerSpec)(nil),                     // 72: chunksched.v1.WorkerSpec
-	(TransferSource)(0),                    // 73: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),            // 74: google.protobuf.Duration
-	(*Dataset)(nil),                        // 75: chunksched.v1.Dataset
-	(ChunkFormat)(0),                       // 76: chunksched.v1.ChunkFormat
-	(Liveness)(0),                          // 77: chunksched.v1.Liveness
-	(*Relay)(nil),                          // 78: chunksched.v1.Relay
-	(ObjectState)(0),                       // 79: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),                   // 80: chunksched.v1.AcceptSchema
+	(*ReadCachedObjectRequest)(nil),        // 25: chunksched.v1.ReadCachedObjectRequest
+	(*ReadCachedObjectResponse)(nil),       // 26: chunksched.v1.ReadCachedObjectResponse
+	(*ObjectPiece)(nil),                    // 27: chunksched.v1.ObjectPiece
+	(*CacheObjectPieceResponse)(nil),       // 28: chunksched.v1.CacheObjectPieceResponse
+	(*FindVersionsRequest)(nil),            // 29: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),           // 30: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),                   // 31: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),                 // 32: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),                  // 33: chunksched.v1.GatewayUpdate
+	(*RetiredReplicaList)(nil),             // 34: chunksched.v1.RetiredReplicaList
+	(*RetiredReplica)(nil),                 // 35: chunksched.v1.RetiredReplica
+	(*JoinList)(nil),                       // 36: chunksched.v1.JoinList
+	(*Join)(nil),                           // 37: chunksched.v1.Join
+	(*UpdateFragment)(nil),                 // 38: chunksched.v1.UpdateFragment
+	(*GatewayReport)(nil),                  // 39: chunksched.v1.GatewayReport
+	(*VersionReads)(nil),                   // 40: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),                  // 41: chunksched.v1.SnapshotDelta
+	(*ReplicaUpdate)(nil),                  // 42: chunksched.v1.ReplicaUpdate
+	(*ChunkColumns)(nil),                   // 43: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),                  // 44: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),                   // 45: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),                    // 46: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),                   // 47: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),                   // 48: chunksched.v1.LeaderTimers
+	(*WorkerPreemption)(nil),               // 49: chunksched.v1.WorkerPreemption
+	(*WorkerPenalty)(nil),                  // 50: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                        // 51: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),         // 52: chunksched.v1.ForwardReportsResponse
+	(*StoredSequence)(nil),                 // 53: chunksched.v1.StoredSequence
+	(*AnnounceStoredSequenceResponse)(nil), // 54: chunksched.v1.AnnounceStoredSequenceResponse
+	(*ProbeOriginRequest)(nil),             // 55: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),            // 56: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),              // 57: chunksched.v1.HashObjectRequest
+	(*CountRowsRequest)(nil),               // 58: chunksched.v1.CountRowsRequest
+	(*CountRowsResponse)(nil),              // 59: chunksched.v1.CountRowsResponse
+	(*HashRangeRequest)(nil),               // 60: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),              // 61: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),           // 62: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),          // 63: chunksched.v1.InspectWorkerResponse
+	nil,                                    // 64: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                                    // 65: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	nil,                                    // 66: chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	nil,                                    // 67: chunksched.v1.CountRowsResponse.CountsEntry
+	(*Settings)(nil),                       // 68: chunksched.v1.Settings
+	(*WorkerContact)(nil),                  // 69: chunksched.v1.WorkerContact
+	(*RelayList)(nil),                      // 70: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),                   // 71: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),                      // 72: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),                      // 73: chunksched.v1.ChunkSpec
+	(Reason)(0),                            // 74: chunksched.v1.Reason
+	(*PartClaims)(nil),                     // 75: chunksched.v1.PartClaims
+	(*WorkerSpec)(nil),                     // 76: chunksched.v1.WorkerSpec
+	(TransferSource)(0),                    // 77: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),            // 78: google.protobuf.Duration
+	(*Dataset)(nil),                        // 79: chunksched.v1.Dataset
+	(ChunkFormat)(0),                       // 80: chunksched.v1.ChunkFormat
+	(Liveness)(0),                          // 81: chunksched.v1.Liveness
+	(*Relay)(nil),                          // 82: chunksched.v1.Relay
+	(ObjectState)(0),                       // 83: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),                   // 84: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	4,   // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
 	3,   // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	64,  // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	65,  // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	68,  // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	69,  // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
 	6,   // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
 	3,   // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
 	9,   // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	66,  // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	70,  // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
 	9,   // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,   // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	18,  // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
@@ -5666,19 +5904,19 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	13,  // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	7,   // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	15,  // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	67,  // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	64,  // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	68,  // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	71,  // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	68,  // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	72,  // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	16,  // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	69,  // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	70,  // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	40,  // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	73,  // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	74,  // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	44,  // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	24,  // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	17,  // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	71,  // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
-	40,  // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
+	75,  // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
+	44,  // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
 	3,   // 28: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	72,  // 29: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	76,  // 29: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	20,  // 30: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	21,  // 31: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	22,  // 32: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
@@ -5686,83 +5924,87 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	10,  // 34: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
 	0,   // 35: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,   // 36: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	73,  // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	40,  // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	27,  // 39: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	77,  // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	44,  // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	31,  // 39: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	16,  // 40: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
 	2,   // 41: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	35,  // 42: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	39,  // 42: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
 	5,   // 43: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	37,  // 44: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	41,  // 44: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
 	8,   // 45: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	7,   // 46: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	4,   // 47: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	34,  // 48: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	32,  // 49: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
-	30,  // 50: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
-	31,  // 51: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
-	33,  // 52: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
-	36,  // 53: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	74,  // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	38,  // 48: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	36,  // 49: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
+	34,  // 50: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
+	35,  // 51: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
+	37,  // 52: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
+	40,  // 53: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	78,  // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	19,  // 55: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	19,  // 56: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	19,  // 57: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
 	19,  // 58: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	64,  // 59: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	75,  // 60: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	40,  // 61: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	41,  // 62: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	39,  // 63: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	38,  // 64: chunksched.v1.SnapshotDelta.replica_updates:type_name -> chunksched.v1.ReplicaUpdate
-	76,  // 65: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	77,  // 66: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	78,  // 67: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	76,  // 68: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	47,  // 69: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	68,  // 59: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	79,  // 60: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	44,  // 61: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	45,  // 62: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	43,  // 63: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	42,  // 64: chunksched.v1.SnapshotDelta.replica_updates:type_name -> chunksched.v1.ReplicaUpdate
+	80,  // 65: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	81,  // 66: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	82,  // 67: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	80,  // 68: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	51,  // 69: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
 	18,  // 70: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	35,  // 71: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	43,  // 72: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	79,  // 73: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	76,  // 74: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	80,  // 75: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	60,  // 76: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	61,  // 77: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	46,  // 78: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	62,  // 79: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	45,  // 80: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
-	70,  // 81: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
-	69,  // 82: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	69,  // 83: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	69,  // 84: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	63,  // 85: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	69,  // 86: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27,  // 87: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	78,  // 88: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	78,  // 89: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	39,  // 71: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	47,  // 72: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	83,  // 73: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	80,  // 74: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	84,  // 75: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	64,  // 76: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	65,  // 77: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	50,  // 78: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	66,  // 79: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	49,  // 80: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
+	74,  // 81: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
+	73,  // 82: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	73,  // 83: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	73,  // 84: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	67,  // 85: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	73,  // 86: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	31,  // 87: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	82,  // 88: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	82,  // 89: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
 	11,  // 90: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28,  // 91: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	32,  // 91: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
 	23,  // 92: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25,  // 93: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	42,  // 94: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	49,  // 95: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
-	51,  // 96: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	53,  // 97: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	54,  // 98: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	56,  // 99: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	58,  // 100: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12,  // 101: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29,  // 102: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24,  // 103: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26,  // 104: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	48,  // 105: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	50,  // 106: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
-	52,  // 107: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	43,  // 108: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	55,  // 109: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	57,  // 110: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	59,  // 111: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	101, // [101:112] is the sub-list for method output_type
-	90,  // [90:101] is the sub-list for method input_type
+	25,  // 93: chunksched.v1.NodeService.ReadCachedObject:input_type -> chunksched.v1.ReadCachedObjectRequest
+	29,  // 94: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	46,  // 95: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	53,  // 96: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
+	27,  // 97: chunksched.v1.PeerService.CacheObjectPiece:input_type -> chunksched.v1.ObjectPiece
+	55,  // 98: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	57,  // 99: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	58,  // 100: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	60,  // 101: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	62,  // 102: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12,  // 103: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	33,  // 104: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24,  // 105: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26,  // 106: chunksched.v1.NodeService.ReadCachedObject:output_type -> chunksched.v1.ReadCachedObjectResponse
+	30,  // 107: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	52,  // 108: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	54,  // 109: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
+	28,  // 110: chunksched.v1.PeerService.CacheObjectPiece:output_type -> chunksched.v1.CacheObjectPieceResponse
+	56,  // 111: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	47,  // 112: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	59,  // 113: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	61,  // 114: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	63,  // 115: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	103, // [103:116] is the sub-list for method output_type
+	90,  // [90:103] is the sub-list for method input_type
 	90,  // [90:90] is the sub-list for extension type_name
 	90,  // [90:90] is the sub-list for extension extendee
 	0,   // [0:90] is the sub-list for field type_name
@@ -5787,11 +6029,11 @@ func file_chunksched_v1_node_proto_init() {
 		(*WorkerUpdate_Schedulers)(nil),
 	}
 	file_chunksched_v1_node_proto_msgTypes[16].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[26].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[30].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[27].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[31].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
@@ -5801,15 +6043,15 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_Joins)(nil),
 		(*GatewayUpdate_RetiredReplicas)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[35].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[49].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[39].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   62,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -33,6 +33,9 @@ const (
 	// NodeServiceGetChunkSourcesProcedure is the procedure name of the NodeService's GetChunkSources
 	// RPC.
 	NodeServiceGetChunkSourcesProcedure = "/chunksched.v1.NodeService/GetChunkSources"
+	// NodeServiceReadCachedObjectProcedure is the procedure name of the NodeService's ReadCachedObject
+	// RPC.
+	NodeServiceReadCachedObjectProcedure = "/chunksched.v1.NodeService/ReadCachedObject"
 	// NodeServiceFindVersionsProcedure is the procedure name of the NodeService's FindVersions RPC.
 	NodeServiceFindVersionsProcedure = "/chunksched.v1.NodeService/FindVersions"
 	// PeerServiceForwardReportsProcedure is the procedure name of the PeerService's ForwardReports RPC.
@@ -40,6 +43,9 @@ const (
 	// PeerServiceAnnounceStoredSequenceProcedure is the procedure name of the PeerService's
 	// AnnounceStoredSequence RPC.
 	PeerServiceAnnounceStoredSequenceProcedure = "/chunksched.v1.PeerService/AnnounceStoredSequence"
+	// PeerServiceCacheObjectPieceProcedure is the procedure name of the PeerService's CacheObjectPiece
+	// RPC.
+	PeerServiceCacheObjectPieceProcedure = "/chunksched.v1.PeerService/CacheObjectPiece"
 	// PeerServiceProbeOriginProcedure is the procedure name of the PeerService's ProbeOrigin RPC.
 	PeerServiceProbeOriginProcedure = "/chunksched.v1.PeerService/ProbeOrigin"
 	// PeerServiceHashObjectProcedure is the procedure name of the PeerService's HashObject RPC.
@@ -74,6 +80,13 @@ var (
 			Procedure:  NodeServiceGetChunkSourcesProcedure,
 		}
 	})
+	nodeServiceReadCachedObjectSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("NodeService").Methods().ByName("ReadCachedObject"),
+			Procedure:  NodeServiceReadCachedObjectProcedure,
+		}
+	})
 	nodeServiceFindVersionsSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -89,6 +102,8 @@ type NodeServiceClient interface {
 	StreamGateway(context.Context) (NodeServiceStreamGatewayClientStream, error)
 	// GetChunkSources returns where a worker can download a version.
 	GetChunkSources(context.Context, *v1.GetChunkSourcesRequest) (*v1.GetChunkSourcesResponse, error)
+	// ReadCachedObject reads the object of a download whose sources have is_cached.
+	ReadCachedObject(context.Context, *v1.ReadCachedObjectRequest) (*v1.ReadCachedObjectResponse, error)
 	// FindVersions returns the pending and visible versions that have one of the
 	// given hashes, so that a worker can offer files that it already has.
 	FindVersions(context.Context, *v1.FindVersionsRequest) (*v1.FindVersionsResponse, error)
@@ -179,6 +194,8 @@ type NodeServiceHandler interface {
 	StreamGateway(context.Context, NodeServiceStreamGatewayServerStream) error
 	// GetChunkSources returns where a worker can download a version.
 	GetChunkSources(context.Context, *v1.GetChunkSourcesRequest) (*v1.GetChunkSourcesResponse, error)
+	// ReadCachedObject reads the object of a download whose sources have is_cached.
+	ReadCachedObject(context.Context, *v1.ReadCachedObjectRequest) (*v1.ReadCachedObjectResponse, error)
 	// FindVersions returns the pending and visible versions that have one of the
 	// given hashes, so that a worker can offer files that it already has.
 	FindVersions(context.Context, *v1.FindVersionsRequest) (*v1.FindVersionsResponse, error)
@@ -192,6 +209,7 @@ func RegisterNodeServiceHandler(server *connect.Server, svc NodeServiceHandler) 
 		connect.Method{Spec: nodeServiceStreamWorkerSpec(), Handler: adapter.streamWorker},
 		connect.Method{Spec: nodeServiceStreamGatewaySpec(), Handler: adapter.streamGateway},
 		connect.Method{Spec: nodeServiceGetChunkSourcesSpec(), Handler: adapter.getChunkSources},
+		connect.Method{Spec: nodeServiceReadCachedObjectSpec(), Handler: adapter.readCachedObject},
 		connect.Method{Spec: nodeServiceFindVersionsSpec(), Handler: adapter.findVersions},
 	)
 }
@@ -260,6 +278,10 @@ func (UnimplementedNodeServiceHandler) GetChunkSources(context.Context, *v1.GetC
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.NodeService.GetChunkSources is not implemented")
 }
 
+func (UnimplementedNodeServiceHandler) ReadCachedObject(context.Context, *v1.ReadCachedObjectRequest) (*v1.ReadCachedObjectResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.NodeService.ReadCachedObject is not implemented")
+}
+
 func (UnimplementedNodeServiceHandler) FindVersions(context.Context, *v1.FindVersionsRequest) (*v1.FindVersionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.NodeService.FindVersions is not implemented")
 }
@@ -287,6 +309,14 @@ func (c *nodeServiceClient) StreamGateway(ctx context.Context) (NodeServiceStrea
 func (c *nodeServiceClient) GetChunkSources(ctx context.Context, req *v1.GetChunkSourcesRequest) (*v1.GetChunkSourcesResponse, error) {
 	var res v1.GetChunkSourcesResponse
 	if err := c.client.CallUnary(ctx, nodeServiceGetChunkSourcesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *nodeServiceClient) ReadCachedObject(ctx context.Context, req *v1.ReadCachedObjectRequest) (*v1.ReadCachedObjectResponse, error) {
+	var res v1.ReadCachedObjectResponse
+	if err := c.client.CallUnary(ctx, nodeServiceReadCachedObjectSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -322,6 +352,18 @@ func (h nodeServiceHandler) getChunkSources(ctx context.Context, _ connect.Spec,
 	return stream.Send(res)
 }
 
+func (h nodeServiceHandler) readCachedObject(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReadCachedObjectRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReadCachedObject(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h nodeServiceHandler) findVersions(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.FindVersionsRequest
 	if err := stream.Receive(&req); err != nil {
@@ -347,6 +389,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("PeerService").Methods().ByName("AnnounceStoredSequence"),
 			Procedure:  PeerServiceAnnounceStoredSequenceProcedure,
+		}
+	})
+	peerServiceCacheObjectPieceSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("PeerService").Methods().ByName("CacheObjectPiece"),
+			Procedure:  PeerServiceCacheObjectPieceProcedure,
 		}
 	})
 	peerServiceProbeOriginSpec = sync.OnceValue(func() connect.Spec {
@@ -391,6 +440,8 @@ type PeerServiceClient interface {
 	ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error)
 	// AnnounceStoredSequence lets a follower release the publications that the archive has.
 	AnnounceStoredSequence(context.Context, *v1.StoredSequence) (*v1.AnnounceStoredSequenceResponse, error)
+	// CacheObjectPiece lets this scheduler serve an object that has arrived with its submission.
+	CacheObjectPiece(context.Context, *v1.ObjectPiece) (*v1.CacheObjectPieceResponse, error)
 	// ProbeOrigin succeeds if this scheduler can use the origin.
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
 	// HashObject checks an object that reaches the caller slowly. It fails unless it reads all bytes.
@@ -414,6 +465,8 @@ type PeerServiceHandler interface {
 	ForwardReports(context.Context, *v1.ReportBatch) (*v1.ForwardReportsResponse, error)
 	// AnnounceStoredSequence lets a follower release the publications that the archive has.
 	AnnounceStoredSequence(context.Context, *v1.StoredSequence) (*v1.AnnounceStoredSequenceResponse, error)
+	// CacheObjectPiece lets this scheduler serve an object that has arrived with its submission.
+	CacheObjectPiece(context.Context, *v1.ObjectPiece) (*v1.CacheObjectPieceResponse, error)
 	// ProbeOrigin succeeds if this scheduler can use the origin.
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
 	// HashObject checks an object that reaches the caller slowly. It fails unless it reads all bytes.
@@ -433,6 +486,7 @@ func RegisterPeerServiceHandler(server *connect.Server, svc PeerServiceHandler) 
 	server.Register(
 		connect.Method{Spec: peerServiceForwardReportsSpec(), Handler: adapter.forwardReports},
 		connect.Method{Spec: peerServiceAnnounceStoredSequenceSpec(), Handler: adapter.announceStoredSequence},
+		connect.Method{Spec: peerServiceCacheObjectPieceSpec(), Handler: adapter.cacheObjectPiece},
 		connect.Method{Spec: peerServiceProbeOriginSpec(), Handler: adapter.probeOrigin},
 		connect.Method{Spec: peerServiceHashObjectSpec(), Handler: adapter.hashObject},
 		connect.Method{Spec: peerServiceCountRowsSpec(), Handler: adapter.countRows},
@@ -450,6 +504,10 @@ func (UnimplementedPeerServiceHandler) ForwardReports(context.Context, *v1.Repor
 
 func (UnimplementedPeerServiceHandler) AnnounceStoredSequence(context.Context, *v1.StoredSequence) (*v1.AnnounceStoredSequenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.AnnounceStoredSequence is not implemented")
+}
+
+func (UnimplementedPeerServiceHandler) CacheObjectPiece(context.Context, *v1.ObjectPiece) (*v1.CacheObjectPieceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.CacheObjectPiece is not implemented")
 }
 
 func (UnimplementedPeerServiceHandler) ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error) {
@@ -487,6 +545,14 @@ func (c *peerServiceClient) ForwardReports(ctx context.Context, req *v1.ReportBa
 func (c *peerServiceClient) AnnounceStoredSequence(ctx context.Context, req *v1.StoredSequence) (*v1.AnnounceStoredSequenceResponse, error) {
 	var res v1.AnnounceStoredSequenceResponse
 	if err := c.client.CallUnary(ctx, peerServiceAnnounceStoredSequenceSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *peerServiceClient) CacheObjectPiece(ctx context.Context, req *v1.ObjectPiece) (*v1.CacheObjectPieceResponse, error) {
+	var res v1.CacheObjectPieceResponse
+	if err := c.client.CallUnary(ctx, peerServiceCacheObjectPieceSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -552,6 +618,18 @@ func (h peerServiceHandler) announceStoredSequence(ctx context.Context, _ connec
 		return err
 	}
 	res, err := h.svc.AnnounceStoredSequence(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h peerServiceHandler) cacheObjectPiece(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ObjectPiece
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CacheObjectPiece(ctx, &req)
 	if err != nil {
 		return err
 	}
