@@ -30,7 +30,7 @@ func getPartName(checkpoint *pb.ArchiveCheckpoint, index int) string {
 // WriteCheckpoint stores the output of encode, the catalog at sequence, to replace the
 // segments up to head, and reads it back. The checkpoint has no effect until a segment names it.
 func (a *Archive) WriteCheckpoint(ctx context.Context, head *Head, sequence uint64, encode func(io.Writer) error) (*pb.ArchiveCheckpoint, error) {
-	checkpoint := &pb.ArchiveCheckpoint{FirstSegment: head.Number + 1, Id: rand.Text(), Sequence: sequence}
+	checkpoint := &pb.ArchiveCheckpoint{FirstSegment: head.Number + 1, Id: rand.Text(), Sequence: sequence, LogCost: head.LogCost}
 	buffer := bufio.NewWriterSize(&partWriter{ctx, a, checkpoint}, maxPartBytes)
 	err := encode(buffer)
 	if err == nil {

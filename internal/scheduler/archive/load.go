@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	maxConcurrentReads = 32
-	// objectAttemptCount lets a load of 900 objects succeed although a third of all requests fail.
+	maxConcurrentReads = 128
+	// objectAttemptCount lets a load of 25,000 objects succeed although a third of all requests fail.
 	// The delays between the attempts double from firstReadRetryDelay.
-	objectAttemptCount  = 9
+	objectAttemptCount  = 12
 	firstReadRetryDelay = 5 * time.Millisecond
+	maxReadRetryDelay   = 160 * time.Millisecond
 )
 
 // Contents is everything that reproduces the catalog.
@@ -75,7 +76,7 @@ func retryRead[T any](ctx context.Context, attemptCount int, read func() (T, err
 		for _, verdict := range []error{ErrNotFound, ErrDamaged, ErrForeign, ErrUnusable, context.DeadlineExceeded} {
 			isFinal = isFinal || errors.Is(err, verdict)
 		}
-		if isFinal || !ctxtime.Sleep(ctx, firstReadRetryDelay<<attempt) {
+		if isFinal || !ctxtime.Sleep(ctx, min(firstReadRetryDelay<<attempt, maxReadRetryDelay)) {
 			return result, err
 		}
 	}

@@ -10,12 +10,25 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// A checkpoint is due after this many segments or records. The first bounds the requests
-// of a recovery and keeps the log's listing to one page, and the second bounds its replay.
 const (
+	// No checkpoint is due before this many segments or records.
 	checkpointSegmentCount = 900
 	checkpointRecordCount  = 200_000
+	// Nor is one before the log costs a recovery this fraction of the checkpoint. The archive
+	// thus writes at most three times the log's bytes, unless the segments are below minSegmentCost.
+	checkpointCostDivisor = 2
+	// minSegmentCost bounds the requests of a recovery: 25,000 for a catalog of 5 million chunks.
+	minSegmentCost = 4 << 10
+	// maxDeletesPerCall lets the other maintenance run during a long collection.
+	maxDeletesPerCall = 1000
 )
+
+// unfinishedDeletion has the number of the first object that remains.
+type unfinishedDeletion struct{ number uint64 }
+
+func (e unfinishedDeletion) Error() string {
+	return fmt.Sprintf("the objects from number %d on remain", e.number)
+}
 
 // getPendingCheckpoint returns nil unless the checkpoint is newer than that of head. The parts
 // of an older one may be collected.
@@ -32,7 +45,11 @@ func (w *Writer) IsCheckpointDue() bool {
 	if head == nil || w.getPendingCheckpoint(head) != nil {
 		return false
 	}
-	return head.Number-head.Checkpoint.GetFirstSegment() >= checkpointSegmentCount || head.LastSequence-head.Checkpoint.GetSequence() >= checkpointRecordCount
+	checkpoint := head.Checkpoint
+	isLong := head.Number-checkpoint.GetFirstSegment() >= checkpointSegmentCount || head.LastSequence-checkpoint.GetSequence() >= checkpointRecordCount
+	// All parts but the last are full.
+	checkpointBytes := uint64(max(len(checkpoint.GetPartHashes())-1, 0)) * maxPartBytes
+	return isLong && head.LogCost >= checkpoint.GetLogCost()+checkpointBytes/checkpointCostDivisor
 }
 
 // AddCheckpoint writes the result of openSource, which a later Append makes the archive's
@@ -120,10 +137,14 @@ func (w *Writer) Collect(ctx context.Context, archivedSequence uint64) error {
 		err = w.deleteBelow(ctx, checkpointDirectory, starts, first, nil)
 	}
 	if err == nil {
-		err = w.deleteBelow(ctx, logDirectory, starts, first, head.Seals)
+		err = w.deleteBelow(ctx, logDirectory, append(starts, w.resumedNumber), first, head.Seals)
+		if unfinished, isUnfinished := errors.AsType[unfinishedDeletion](err); isUnfinished {
+			w.resumedNumber = unfinished.number
+			return nil
+		}
 	}
 	if err == nil {
-		w.collectedNumber = first
+		w.collectedNumber, w.resumedNumber = first, 0
 	}
 	return w.addURL(err)
 }
@@ -131,7 +152,8 @@ func (w *Writer) Collect(ctx context.Context, archivedSequence uint64) error {
 // deleteBelow deletes, in ascending order, the objects of directory whose numbers are below limit and not in keptNumbers.
 // It lists from each of starts, because a listing can end at the objects that an earlier call has deleted.
 func (a *Archive) deleteBelow(ctx context.Context, directory string, starts []uint64, limit uint64, keptNumbers []uint64) error {
-	for _, start := range slices.Compact(starts) {
+	deletedCount := 0
+	for _, start := range slices.Compact(slices.Sorted(slices.Values(starts))) {
 		for after := formatNumberBefore(start); ; {
 			names, err := a.listNames(ctx, directory, after)
 			if err != nil {
@@ -139,6 +161,9 @@ func (a *Archive) deleteBelow(ctx context.Context, directory string, starts []ui
 			}
 			for _, name := range names {
 				if number := parseNumber(name); number > 0 && number < limit && !slices.Contains(keptNumbers, number) {
+					if deletedCount++; deletedCount > maxDeletesPerCall {
+						return unfinishedDeletion{number}
+					}
 					if err := a.deleteObject(ctx, directory, name); err != nil {
 						return fmt.Errorf("delete %s/%s: %w", directory, name, err)
 					}

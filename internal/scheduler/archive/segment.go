@@ -38,7 +38,7 @@ func (h *Head) newSuccessor() *pb.ArchiveSegment {
 	return &pb.ArchiveSegment{
 		Number: h.Number + 1, PreviousHash: h.Hash[:], ClusterId: h.ClusterId,
 		Epoch: h.Epoch, History: h.History, SealPayload: h.SealPayload, Seals: slices.Clone(h.Seals),
-		Schedulers: h.Schedulers, Checkpoint: h.Checkpoint, LastSequence: h.LastSequence, LastMove: h.LastMove,
+		Schedulers: h.Schedulers, Checkpoint: h.Checkpoint, LastSequence: h.LastSequence, LastMove: h.LastMove, LogCost: h.LogCost,
 	}
 }
 

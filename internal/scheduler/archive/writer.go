@@ -45,9 +45,9 @@ type Writer struct {
 	unfinished *encodedSegment
 	// pendingCheckpoint is complete, and is not yet named by a segment.
 	pendingCheckpoint atomic.Pointer[pb.ArchiveCheckpoint]
-	// These belong to the maintenance.
-	recordedNumber, collectedNumber uint64
-	scrub                           scrubProgress
+	// These belong to the maintenance. resumedNumber is the first segment that an unfinished collection has left.
+	recordedNumber, collectedNumber, resumedNumber uint64
+	scrub                                          scrubProgress
 }
 
 // NewWriter does not contact the store.
@@ -158,7 +158,8 @@ func (w *Writer) buildSegment(head *Head, state State) (*encodedSegment, error) 
 	}
 	segment := head.newSuccessor()
 	segment.Schedulers = state.Schedulers
-	for size := 0; segment.LastSequence < state.getLastSequence() && size < fullSegmentBytes; segment.LastSequence++ {
+	size := 0
+	for ; segment.LastSequence < state.getLastSequence() && size < fullSegmentBytes; segment.LastSequence++ {
 		record, err := state.Records.Encode(int(segment.LastSequence - state.ArchivedSequence))
 		if err != nil {
 			return nil, err
@@ -167,6 +168,7 @@ func (w *Writer) buildSegment(head *Head, state State) (*encodedSegment, error) 
 		}
 		segment.Records, size = append(segment.Records, record), size+len(record)
 	}
+	segment.LogCost += uint64(max(size, minSegmentCost))
 	if pending := w.getPendingCheckpoint(head); pending != nil && pending.Sequence <= segment.LastSequence {
 		segment.Checkpoint = pending
 	}

@@ -33,7 +33,8 @@ type Checkpoint struct {
 	versions       preservedTable[Version, versionRow]
 	changes        preservedTable[Change, changeRow]
 
-	historyQueues       [2]*btree.Map[uint64, historyEntry]
+	// historyQueues has those of altering changes, appends and unchanged requests.
+	historyQueues       [3]*btree.Map[uint64, historyEntry]
 	idempotencyReceipts *btree.BTreeG[idempotencyReceipt]
 	callReceipts        *btree.BTreeG[*callReceipt]
 	uploads             *btree.Map[string, upload]
@@ -104,7 +105,7 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 		},
 		versions:            newPreservedTable(c.versions.TakeView(), func(version Version) *versionRow { return version.versionRow }),
 		changes:             newPreservedTable(slices.Chunk(c.pendingChanges.Values(), checkpointBatchSize), func(change Change) *changeRow { return change.changeRow }),
-		historyQueues:       [...]*btree.Map[uint64, historyEntry]{c.history.altering.entries.Copy(), c.history.unchanged.entries.Copy()},
+		historyQueues:       [...]*btree.Map[uint64, historyEntry]{c.history.altering.entries.Copy(), c.history.appends.entries.Copy(), c.history.unchanged.entries.Copy()},
 		idempotencyReceipts: c.history.receiptsByChange.Copy(),
 		callReceipts:        c.calls.byAge.Copy(),
 		uploads:             c.uploads.Copy(),
@@ -209,12 +210,12 @@ func (c *Checkpoint) emitDatasets(emit func(*checkpointRecord) bool) {
 }
 
 func (c *Checkpoint) emitHistory(emit func(*checkpointRecord) bool) {
-	for _, queue := range c.historyQueues {
-		queue.Scan(func(_ uint64, entry historyEntry) bool {
-			encoded := marshalMessage(&pb.EndedChange{Status: entry.decodeStatus(), Contents: entry.contents, StampedKeys: entry.stampedKeys})
-			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_EndedChange{EndedChange: encoded}})
-		})
+	emitEntry := func(entry historyEntry) bool {
+		encoded := marshalMessage(&pb.EndedChange{Status: entry.decodeStatus(), Contents: entry.contents, StampedKeys: entry.stampedKeys, IsAppend: entry.isAppend})
+		return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_EndedChange{EndedChange: encoded}})
 	}
+	iterateInOrder(c.historyQueues[0], c.historyQueues[1], false)(emitEntry)
+	c.historyQueues[2].Scan(func(_ uint64, entry historyEntry) bool { return emitEntry(entry) })
 	c.idempotencyReceipts.Scan(func(receipt idempotencyReceipt) bool {
 		return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_IdempotencyReceipt{IdempotencyReceipt: &pb.IdempotencyReceipt{
 			KeyHigh: receipt.keyHigh, KeyLow: receipt.keyLow, RequestHash: receipt.requestHash, Change: receipt.change,

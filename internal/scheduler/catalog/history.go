@@ -14,8 +14,8 @@ import (
 // changeHistory holds the newest ended changes, and the receipts of idempotency keys. Stamps,
 // and not the history, keep a late request from undoing a change.
 type changeHistory struct {
-	// Unchanged requests have their own queue, so that reruns displace no change that can be reverted.
-	altering, unchanged historyQueue
+	// Appends and unchanged requests have their own queues, so that neither a chain's head nor reruns displace a correction.
+	altering, appends, unchanged historyQueue
 	// positions has the key of each change ID in one of the queues.
 	positions    btree.Map[uint64, uint64]
 	lastPosition uint64
@@ -32,6 +32,7 @@ type historyQueue struct {
 type historyEntry struct {
 	id                            uint64
 	status, contents, stampedKeys []byte
+	isAppend                      bool
 }
 
 func (e historyEntry) countBytes() int { return len(e.status) + len(e.contents) + len(e.stampedKeys) }
@@ -72,23 +73,61 @@ func (e historyEntry) listStampedKeys(status *pb.Change) keySet {
 
 func (h *changeHistory) findEntry(id uint64) (historyEntry, bool) {
 	position, _ := h.positions.Get(id)
-	if entry, found := h.altering.entries.Get(position); found {
-		return entry, true
+	for _, queue := range [...]*historyQueue{&h.altering, &h.appends, &h.unchanged} {
+		if entry, found := queue.entries.Get(position); found {
+			return entry, true
+		}
 	}
-	return h.unchanged.entries.Get(position)
+	return historyEntry{}, false
+}
+
+// mayLackChangesAfter reports whether a queue may have discarded a change that followed id, whose own queue has not.
+func (h *changeHistory) mayLackChangesAfter(id uint64, limits limits) bool {
+	position, _ := h.positions.Get(id)
+	mayLack := func(queue *historyQueue, maxCount int) bool {
+		_, oldest, _ := queue.entries.Min()
+		_, hasOwnEntry := queue.entries.Get(position)
+		// A discarded entry had about a quarter of historyBytes at most.
+		return !hasOwnEntry && oldest.id > id+1 && (queue.entries.Len() >= maxCount || queue.byteCount > limits.historyBytes/2)
+	}
+	return mayLack(&h.altering, limits.endedChanges) || mayLack(&h.appends, limits.endedChanges) || mayLack(&h.unchanged, limits.unchangedChanges)
+}
+
+// iterateInOrder merges two queues in the order of their entries' ends, or in its reverse.
+func iterateInOrder(first, second *btree.Map[uint64, historyEntry], isReversed bool) iter.Seq[historyEntry] {
+	return func(yield func(historyEntry) bool) {
+		begin, advance := (*btree.MapIter[uint64, historyEntry]).First, (*btree.MapIter[uint64, historyEntry]).Next
+		if isReversed {
+			begin, advance = (*btree.MapIter[uint64, historyEntry]).Last, (*btree.MapIter[uint64, historyEntry]).Prev
+		}
+		cursors := [...]btree.MapIter[uint64, historyEntry]{first.Iter(), second.Iter()}
+		hasEntry := [...]bool{begin(&cursors[0]), begin(&cursors[1])}
+		for hasEntry[0] || hasEntry[1] {
+			index := 0
+			if !hasEntry[0] || hasEntry[1] && cursors[1].Key() < cursors[0].Key() != isReversed {
+				index = 1
+			}
+			if !yield(cursors[index].Value()) {
+				return
+			}
+			hasEntry[index] = advance(&cursors[index])
+		}
+	}
 }
 
 // addEntry discards the oldest entries above the limits, with their receipts.
-func (h *changeHistory) addEntry(status *pb.Change, contents, stampedKeys []byte, limits limits) {
+func (h *changeHistory) addEntry(status *pb.Change, contents, stampedKeys []byte, isAppend bool, limits limits) {
 	queue, maxCount := &h.altering, limits.endedChanges
 	if status.GetUnchanged() {
 		queue, maxCount = &h.unchanged, limits.unchangedChanges
+	} else if isAppend {
+		queue = &h.appends
 	}
 	// A quarter is enough for a correction of 500,000 chunks, and keeps one change from displacing all others.
 	if len(contents) > limits.historyBytes/4 {
 		contents = nil
 	}
-	entry := historyEntry{status.GetId(), marshalMessage(status), contents, stampedKeys}
+	entry := historyEntry{status.GetId(), marshalMessage(status), contents, stampedKeys, isAppend}
 	h.lastPosition++
 	h.positions.Set(entry.id, h.lastPosition)
 	queue.entries.Load(h.lastPosition, entry)
@@ -109,13 +148,14 @@ func (c *Catalog) recordEndedChange(change Change, status *pb.Change) {
 	for _, id := range change.mergedIDs {
 		merged := proto.CloneOf(status)
 		merged.Id, merged.SupersededBy = id, cmp.Or(status.GetSupersededBy(), change.id)
-		c.history.addEntry(merged, nil, stampedKeys, c.limits)
+		c.history.addEntry(merged, nil, stampedKeys, false, c.limits)
 	}
 	var contents []byte
 	if change.state == pb.ChangeState_CHANGE_STATE_VISIBLE && !change.deletesDataset {
 		contents = change.encodeRevertContents()
 	}
-	c.history.addEntry(status, contents, stampedKeys, c.limits)
+	isAppend := c.CommandVersion() >= 6 && len(change.adds) == 1 && len(change.removes)+len(change.mergedIDs) == 0
+	c.history.addEntry(status, contents, stampedKeys, isAppend, c.limits)
 }
 
 // GetChange returns a new message with the committed status of a change.
@@ -164,6 +204,10 @@ func (c *Catalog) RecentChangeIDs(before uint64, pendingOnly bool) iter.Seq[uint
 // LatestEndedChangeIDs yields the IDs of the history's changes, except the unchanged ones, in the reverse order of their ends.
 func (c *Catalog) LatestEndedChangeIDs() iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		c.history.altering.entries.Reverse(func(_ uint64, entry historyEntry) bool { return yield(entry.id) })
+		for entry := range iterateInOrder(&c.history.altering.entries, &c.history.appends.entries, true) {
+			if !yield(entry.id) {
+				return
+			}
+		}
 	}
 }

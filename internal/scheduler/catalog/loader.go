@@ -289,7 +289,7 @@ func (c *Catalog) loadEndedChange(encoded []byte) error {
 	if id := ended.GetStatus().GetId(); id == 0 || c.hasChange(id) {
 		return fmt.Errorf("an ended change has the missing or repeated ID %d", id)
 	}
-	c.history.addEntry(ended.GetStatus(), ended.GetContents(), ended.GetStampedKeys(), c.limits)
+	c.history.addEntry(ended.GetStatus(), ended.GetContents(), ended.GetStampedKeys(), ended.GetIsAppend(), c.limits)
 	return nil
 }
 

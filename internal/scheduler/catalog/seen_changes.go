@@ -82,8 +82,8 @@ func (r *resolver) selectOverwrittenStamps(keys keySet) error {
 		return r.newConflict(&pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_INVALID_BASE, Change: revertedID},
 			"over %d changes lie between change %d and change %d"+noEffectText+"; "+readAgainRemedy, maxScannedChanges, revertedID, lastID)
 	}
-	// Unchanged requests stamp keys too, and the history discards them independently of the reverted change.
-	if _, oldest, _ := history.unchanged.entries.Min(); history.unchanged.entries.Len() >= r.catalog.limits.unchangedChanges && oldest.id > revertedID+1 {
+	// Unchanged requests stamp keys too.
+	if history.mayLackChangesAfter(revertedID, r.catalog.limits) {
 		return r.newConflict(&pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_INVALID_BASE, Change: revertedID},
 			"the history no longer has every request since change %d"+noEffectText+"; "+readAgainRemedy, revertedID)
 	}

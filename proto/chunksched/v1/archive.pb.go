@@ -113,7 +113,9 @@ type ArchiveSegment struct {
 	// The catalog's former URL. While this is the last segment, the move may not be committed.
 	MovedFrom string `protobuf:"bytes,14,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	// The last move to this store. A segment of v0.4.0 drops it.
-	LastMove      *ArchiveMove `protobuf:"bytes,561,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	LastMove *ArchiveMove `protobuf:"bytes,561,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	// What a recovery would read of all segments so far: the bytes of their records, and a charge for each request.
+	LogCost       uint64 `protobuf:"varint,15,opt,name=log_cost,json=logCost,proto3" json:"log_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *ArchiveSegment) GetLastMove() *ArchiveMove {
 	return nil
 }
 
+func (x *ArchiveSegment) GetLogCost() uint64 {
+	if x != nil {
+		return x.LogCost
+	}
+	return 0
+}
+
 // ArchiveMove describes the catalog with which an archive has continued that of from_url.
 type ArchiveMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -322,7 +331,9 @@ type ArchiveCheckpoint struct {
 	Id           string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Sequence     uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The SHA-256 of each part.
-	PartHashes    [][]byte `protobuf:"bytes,7,rep,name=part_hashes,json=partHashes,proto3" json:"part_hashes,omitempty"`
+	PartHashes [][]byte `protobuf:"bytes,7,rep,name=part_hashes,json=partHashes,proto3" json:"part_hashes,omitempty"`
+	// The log_cost of the segment before first_segment.
+	LogCost       uint64 `protobuf:"varint,8,opt,name=log_cost,json=logCost,proto3" json:"log_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +396,13 @@ func (x *ArchiveCheckpoint) GetPartHashes() [][]byte {
 	return nil
 }
 
+func (x *ArchiveCheckpoint) GetLogCost() uint64 {
+	if x != nil {
+		return x.LogCost
+	}
+	return 0
+}
+
 var File_chunksched_v1_archive_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_archive_proto_rawDesc = "" +
@@ -393,7 +411,7 @@ const file_chunksched_v1_archive_proto_rawDesc = "" +
 	"\x14SignedArchiveSegment\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12%\n" +
-	"\x0eca_fingerprint\x18\x03 \x01(\fR\rcaFingerprint\"\x83\x05\n" +
+	"\x0eca_fingerprint\x18\x03 \x01(\fR\rcaFingerprint\"\x9e\x05\n" +
 	"\x0eArchiveSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x1d\n" +
@@ -416,20 +434,22 @@ const file_chunksched_v1_archive_proto_rawDesc = "" +
 	"\bmoved_to\x18\r \x01(\tR\amovedTo\x12\x1d\n" +
 	"\n" +
 	"moved_from\x18\x0e \x01(\tR\tmovedFrom\x128\n" +
-	"\tlast_move\x18\xb1\x04 \x01(\v2\x1a.chunksched.v1.ArchiveMoveR\blastMove\x1a=\n" +
+	"\tlast_move\x18\xb1\x04 \x01(\v2\x1a.chunksched.v1.ArchiveMoveR\blastMove\x12\x19\n" +
+	"\blog_cost\x18\x0f \x01(\x04R\alogCost\x1a=\n" +
 	"\x0fSchedulersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"^\n" +
 	"\vArchiveMove\x12\x19\n" +
 	"\bfrom_url\x18\x01 \x01(\tR\afromUrl\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\tR\ahistory\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x97\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb2\x01\n" +
 	"\x11ArchiveCheckpoint\x12#\n" +
 	"\rfirst_segment\x18\x01 \x01(\x04R\ffirstSegment\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vpart_hashes\x18\a \x03(\fR\n" +
-	"partHashesJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\aBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"partHashes\x12\x19\n" +
+	"\blog_cost\x18\b \x01(\x04R\alogCostJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\aBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_archive_proto_rawDescOnce sync.Once
