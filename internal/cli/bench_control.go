@@ -31,6 +31,7 @@ the scenario's queries, events and network latency.`,
 	flags.DurationVar(&options.Duration, "duration", controlbench.DefaultDuration, "`DURATION` of the churn phase")
 	flags.DurationVar(&options.PhaseTimeout, "phase-timeout", controlbench.DefaultPhaseTimeout, "fail if a phase takes `DURATION` longer than --duration")
 	flags.IntVar(&options.RepeatCount, "repeat", controlbench.DefaultRepeatCount, "measure `N` cold starts, mass restarts and failovers")
+	flags.IntSliceVar(&options.AppendRates, "append-rates", nil, "only offer appends, for --duration at each `RATE,...` per second")
 	flags.BoolVar(&options.SkipRegistration, "skip-registration", false, "start from the placed catalog at once")
 	flags.StringVar(&options.Binary, "binary", "", "run the schedulers and the real gateway from the executable `FILE` (default: this one)")
 	flags.StringVar(&options.Directory, "temp-dir", "", "keep the nodes' data below `DIR` during the run (default: the system's temporary directory)")

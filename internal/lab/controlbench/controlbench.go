@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,8 @@ type Options struct {
 	RepeatCount int
 	// SkipRegistration omits the cluster on which the workers and the catalog are registered.
 	SkipRegistration bool
+	// AppendRates, if not empty, replaces the phases that follow the gateways' start: each rate is offered for Duration.
+	AppendRates []int
 	// Progress may be nil.
 	Progress io.Writer
 }
@@ -116,6 +119,8 @@ func (r *run) checkSizes() error {
 	switch {
 	case r.options.Duration < 0 || r.options.PhaseTimeout < 0 || r.options.RepeatCount < 0:
 		return fmt.Errorf("duration %s, phase timeout %s and repeat count %d must be positive", r.options.Duration, r.options.PhaseTimeout, r.options.RepeatCount)
+	case slices.ContainsFunc(r.options.AppendRates, func(rate int) bool { return rate <= 0 }):
+		return fmt.Errorf("the append rates %v must be positive", r.options.AppendRates)
 	case r.scenario.Gateways == 0:
 		return fmt.Errorf("scenario %q has no gateway", r.scenario.Name)
 	case len(r.scenario.Datasets) == 0 || r.scenario.Datasets[0].Chunks <= r.options.RepeatCount:

@@ -46,6 +46,9 @@ func (r *run) runPhases(ctx context.Context) error {
 	if err := r.measureMassStart(ctx, "start_all_gateways"); err != nil {
 		return err
 	}
+	if len(r.options.AppendRates) > 0 {
+		return r.measureAppends(ctx)
+	}
 	measureMassRestart := func(ctx context.Context) error { return r.measureMassStart(ctx, "restart_all_gateways") }
 	for _, measure := range []func(context.Context) error{r.measureGatewayStarts, measureMassRestart} {
 		for range r.options.RepeatCount {

@@ -19,6 +19,8 @@ type Report struct {
 	Changes      int64    `json:"changes"`
 	WorkerEvents int64    `json:"worker_events"`
 	Phases       []*Phase `json:"phases"`
+	// Appends has a step for each of Options.AppendRates.
+	Appends []AppendStep `json:"appends"`
 	// Series samples the leader during the churn phase.
 	Series []Sample `json:"series"`
 }
@@ -102,6 +104,9 @@ func (r *Report) WriteText(output io.Writer) error {
 			p.LeaderCores, p.LeaderPeakBytes/bytesPerMegabyte, p.Checkpoints, p.GatewayDisconnects, p.GatewayPeakBytes/bytesPerMegabyte, p.LoadAverage)
 	}
 	fmt.Fprint(table, "Distributions are p50/p99/max in milliseconds (count).\n\n")
+	for _, step := range r.Appends {
+		fmt.Fprintln(table, step)
+	}
 	r.writeMemorySeries(table)
 	fmt.Fprintln(table)
 	r.writeStateSeries(table)
