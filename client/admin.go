@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -125,15 +124,9 @@ func (c *Client) AuthorizeRecovery(ctx context.Context) (bool, error) {
 
 // RequestRecovery is AuthorizeRecovery, and also reports whether the schedulers become a copy.
 func (c *Client) RequestRecovery(ctx context.Context) (*pb.RecoveryResponse, error) {
-	return callScheduler(ctx, c, schedulerService.AuthorizeRecovery, &pb.RecoveryRequest{})
-}
-
-// DeclareCopy makes the schedulers a copy of their cluster, with a new cluster ID.
-func (c *Client) DeclareCopy(ctx context.Context) (*pb.RecoveryResponse, error) {
-	response, err := callScheduler(ctx, c, schedulerService.DeclareCopy, &pb.RecoveryRequest{})
-	// Only an earlier release must be ready for this call. Its message advises a recovery, which would take over the source's archive.
-	if hasRefusalCode(err, connect.CodeUnimplemented) || err != nil && strings.Contains(err.Error(), `" is not ready: `) {
-		return nil, errCopyUnsupported
+	response, err := callScheduler(ctx, c, schedulerService.AuthorizeRecovery, &pb.RecoveryRequest{})
+	if response.GetIsCopy() {
+		err = c.adoptCopyID(response.GetCopyId())
 	}
 	return response, err
 }

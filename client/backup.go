@@ -15,8 +15,6 @@ import (
 
 const restoreMessageBytes = 512 << 10
 
-var errCopyUnsupported = errors.New("schedulers of an earlier release cannot become a copy. Nothing was changed; upgrade the copy's schedulers first")
-
 // Backup writes the catalog, identities and settings to destination. After an
 // error, what was written is not a usable backup.
 func (c *Client) Backup(ctx context.Context, destination io.Writer) error {
@@ -96,15 +94,6 @@ func (c *Client) SubmitRestore(ctx context.Context, backup io.Reader, isForced b
 	return c.sendBackup(ctx, backup, isForced, false)
 }
 
-// RestoreAsCopy is SubmitRestore for a backup of another cluster, of which this one becomes a copy with a new cluster ID.
-func (c *Client) RestoreAsCopy(ctx context.Context, backup io.Reader, isForced bool) (*pb.RestoreResponse, error) {
-	response, err := c.sendBackup(ctx, backup, isForced, true)
-	if hasRefusalCode(err, connect.CodeUnimplemented) {
-		return nil, errCopyUnsupported
-	}
-	return response, err
-}
-
 type restoreStream interface {
 	Send(*pb.RestoreRequest) error
 	CloseAndReceive() (*pb.RestoreResponse, error)
@@ -148,6 +137,9 @@ func (c *Client) sendBackup(ctx context.Context, backup io.Reader, isForced, asC
 	response, err := stream.CloseAndReceive()
 	if !response.GetReplacedCluster() {
 		return response, classifyError(err)
+	}
+	if err := c.adoptCopyID(response.GetCopyId()); err != nil {
+		return nil, err
 	}
 	if c.config.ClusterID == "" {
 		defer c.clusterID.Store(nil)

@@ -62,7 +62,11 @@ type Config struct {
 	// ClusterID is the cluster that issued the change IDs and snapshot numbers that the caller passes.
 	// Another cluster refuses them. Empty selects that of the first change or snapshot that the client sees.
 	ClusterID string
+	// CopyID is empty unless the cluster is a copy with its source's CA. Schedulers refuse a client with another one.
+	CopyID string
 
+	// path is that of LoadConfig, or empty.
+	path string
 	// credentials is set by LoadConfig, for renewal and for uploads to a file origin.
 	credentials *pki.Credentials
 }
@@ -122,7 +126,7 @@ func New(config Config) (*Client, error) {
 	}
 	schedulerTransport := newTransport(config.SchedulerTLS)
 	schedulerTransport.DialContext = c.schedulerTraffic.dialAddress
-	c.commitDelay.Transport = addresslist.Transport{Transport: schedulerTransport, List: c.schedulers}
+	c.commitDelay.Transport = addresslist.Transport{RoundTripper: schedulerTransport, List: c.schedulers}
 	c.schedulerHTTP = &http.Client{Transport: &c.commitDelay}
 	// Short-lived clients would otherwise all load the first gateway.
 	c.gatewayIndex.Store(rand.Int64N(int64(max(1, len(config.Gateways)))))
@@ -148,10 +152,11 @@ func (c *Client) observeSnapshot(number uint64) {
 
 // openSchedulerList prefers the list of the credentials, which stores what it learns.
 func openSchedulerList(config Config) *addresslist.List {
-	if config.credentials != nil && slices.Equal(config.Schedulers, config.credentials.Schedulers()) {
+	if config.credentials != nil && slices.Equal(config.Schedulers, config.credentials.Schedulers()) &&
+		config.CopyID == config.credentials.SchedulerList().GetCopyID() {
 		return config.credentials.SchedulerList()
 	}
-	return addresslist.New(addresslist.Config{Addresses: config.Schedulers, IsOverride: true})
+	return addresslist.New(addresslist.Config{Addresses: config.Schedulers, CopyID: config.CopyID, IsOverride: true})
 }
 
 func (c *Client) newSchedulerService(address string) schedulerService {

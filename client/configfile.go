@@ -25,7 +25,7 @@ func loadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	config := Config{Gateways: file.Gateways}
+	config := Config{Gateways: file.Gateways, CopyID: file.CopyID, path: path}
 	if file.GatewayCA != "" {
 		certificates, err := os.ReadFile(file.GatewayCA)
 		if err != nil {
@@ -42,7 +42,7 @@ func loadConfig(path string) (Config, error) {
 	if config.credentials, err = pki.Load(file.Credentials); err != nil {
 		return Config{}, err
 	}
-	if err := config.credentials.SetSchedulers(file.Schedulers); err != nil {
+	if err := config.credentials.SetSchedulers(file.Schedulers, file.CopyID); err != nil {
 		return Config{}, err
 	}
 	config.Schedulers = config.credentials.Schedulers()

@@ -156,6 +156,7 @@ func TestWrongArchiveStartsNoClusterWhileTheFormerNodesAreStopped(t *testing.T) 
 		scheduler.Command = slices.Concat(scheduler.Command, []string{"--archive", "file://" + w.getPath("mistyped")})
 	}
 	w.loseSchedulerDisks(dev)
+	w.forgetClusterOfClient()
 	w.runCommand("dataset create events")
 	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100"), "their credentials have served cluster")
 	assert.Contains(t, w.runCommand("status"), "correct --archive")

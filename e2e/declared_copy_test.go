@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,9 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/migrate"
 )
 
 // copyRunningDisk returns a copy of the data directory of original.
@@ -35,7 +32,7 @@ func (w workspace) requireCopyOf(sourceID string, expected chunk, flag string) {
 	require.Equal(w.t, expected.SHA256, chunks[0].SHA256)
 }
 
-func TestCopyOfDirectoriesWithoutAnArchiveTakesItsOwnClusterID(t *testing.T) {
+func TestCopyOfDirectoriesWithoutAnArchiveNeedsABackup(t *testing.T) {
 	w := newWorkspace(t)
 	release := w.withRelease("43b8777")
 	dev := release.startWithRows(1, 1, shortRetention+",repair_delay=4s")
@@ -47,7 +44,11 @@ func TestCopyOfDirectoriesWithoutAnArchiveTakesItsOwnClusterID(t *testing.T) {
 	}
 	scheduler, flag := w.startCopy(&upgraded, t.TempDir(), w.copyRunningDisk)
 	waitUntilNodeIsReady(t, scheduler)
-	w.runCommand("recover --as-copy %s", flag)
+	assert.Contains(t, w.runFailingCommand("recover --as-copy %s", flag), "use 'backup' and 'restore --as-copy'")
+	w.runCommand("backup cluster.backup %s", flag)
+	scheduler, flag = w.startCopy(&upgraded, t.TempDir(), func(node) string { return t.TempDir() })
+	waitUntilNodeIsReady(t, scheduler)
+	w.runCommand("restore cluster.backup --as-copy --wait=false %s", flag)
 	w.requireCopyOf(sourceID, visible, flag)
 	waitUntilNodeIsReady(t, scheduler)
 	assert.Contains(t, w.runFailingCommand("recover --as-copy %s", flag), "have a leader, with the cluster ID")
@@ -55,7 +56,7 @@ func TestCopyOfDirectoriesWithoutAnArchiveTakesItsOwnClusterID(t *testing.T) {
 	// The upgraded source differs from that copy only by its nodes.
 	dev.stop(t, syscall.SIGTERM)
 	w.startDev()
-	assert.Contains(t, w.runFailingCommand("recover --as-copy"), "to which nodes have reported")
+	assert.Contains(t, w.runFailingCommand("recover --as-copy"), "have a leader")
 	assert.Equal(t, sourceID, w.getClusterID(""))
 }
 
@@ -71,14 +72,6 @@ func TestUpgradedSourceWithoutRunningNodesRefusesToBecomeACopy(t *testing.T) {
 	dev := w.startDev()
 	sourceID := w.getClusterID("")
 	w.waitForNewestCommandVersion()
-	waitUntil(t, "the catalog records a node's report", func() bool {
-		w.runCommand("backup cluster.backup")
-		content, err := os.ReadFile(w.getPath("cluster.backup"))
-		require.NoError(t, err)
-		backup, err := migrate.DecodeBackup(bytes.NewReader(content))
-		require.NoError(t, err)
-		return backup.HasNodeReported()
-	})
 	scheduler, flag := w.startCopy(dev, t.TempDir(), w.copyRunningDisk)
 	waitUntilNotReady(t, scheduler, "archive")
 	w.runCommand("recover --as-copy %s", flag)
@@ -88,17 +81,16 @@ func TestUpgradedSourceWithoutRunningNodesRefusesToBecomeACopy(t *testing.T) {
 	killWorkersAndGateways(t, dev)
 	w.waitUntilSchedulersRecover()
 	w.runCommand("leader transfer")
-	assert.Contains(t, w.runFailingCommand("recover --as-copy"), "to which nodes have reported", "under another leader")
+	assert.Contains(t, w.runFailingCommand("recover --as-copy"), "have a leader", "under another leader")
 
 	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
 	w.waitUntilSchedulersRecover()
-	assert.Contains(t, w.runFailingCommand("recover --as-copy"), "to which nodes have reported", "in a recovery from the archive")
+	assert.Contains(t, w.runFailingCommand("recover --as-copy"), "have a leader", "in a recovery from the archive")
 	assert.Equal(t, sourceID, w.getClusterID(""))
 }
 
 // See journal/bugs/wrong-config-makes-source-a-copy.md.
 func TestSourceWhoseNodesStoppedBeforeTheUpgradeRefusesToBecomeACopy(t *testing.T) {
-	testenv.ExpectFailure(t, "the source has become a copy")
 	w := newWorkspace(t)
 	dev := w.withRelease("43b8777").startWithRows(1, 1, "heartbeat_interval=500ms")
 	killWorkersAndGateways(t, dev)

@@ -36,6 +36,7 @@ func TestEmptyClusterRefusesChangesWhileOnlyWorkersAwaitARestore(t *testing.T) {
 		}
 	}
 	w.loseSchedulerDisksAndArchive(dev)
+	w.forgetClusterOfClient()
 	w.runCommand("dataset create events")
 	waitUntil(t, "status names the cause", func() bool { return strings.Contains(w.runCommand("status"), "restore a backup") })
 	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100"), `no chunks, and node "worker-`)

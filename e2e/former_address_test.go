@@ -13,7 +13,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
 )
@@ -122,7 +121,6 @@ func TestClientThatMissedTwoReplacementsReachesItsCluster(t *testing.T) {
 }
 
 func TestClientThatMissedAReplacementDoesNotFollowAnUndeclaredCopy(t *testing.T) {
-	testenv.ExpectFailure(t, "the idle client has reached the undeclared copy")
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
 	idleConfig := w.copyClient()

@@ -169,7 +169,7 @@ func (r *Router) Run(ctx context.Context) error {
 	}
 	credentials, err := pki.Obtain(ctx, pki.JoinConfig{
 		Role: pki.RoleGateway, Token: r.config.JoinToken, Directory: r.config.DataDirectory,
-		Schedulers: r.config.Schedulers, Logger: r.logger,
+		Schedulers: r.config.Schedulers, ClusterID: r.storedClusterID, Logger: r.logger,
 	})
 	if ctx.Err() != nil {
 		return nil

@@ -55,7 +55,7 @@ command ends. From another machine, forward the port with SSH.`,
 		}
 		defer renewalClient.Close()
 		defer renewalClient.StartRenewal(call.Context())()
-		proxy, err := dashboard.NewProxy(config.Schedulers, config.SchedulerTLS)
+		proxy, err := dashboard.NewProxy(config.Schedulers, config.CopyID, config.SchedulerTLS)
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
+	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
@@ -91,14 +92,15 @@ func createToken(command *cobra.Command, options tokenOptions) error {
 	if options.lifetime < 0 {
 		return fmt.Errorf("--ttl %s is negative", options.lifetime)
 	}
+	configPath := filepath.Join(options.directory, pki.ClientFile)
 	if options.directory == "" {
-		configPath, err := findClientConfig(command)
-		if err != nil {
+		var err error
+		if configPath, err = findClientConfig(command); err != nil {
 			return fmt.Errorf("--dir is not set, and: %w", err)
 		}
 		options.directory = filepath.Dir(configPath)
 	}
-	authority, cluster, err := loadClusterDirectory(options.directory)
+	authority, cluster, err := loadClusterDirectory(options.directory, configPath)
 	if err != nil {
 		return err
 	}
@@ -128,9 +130,9 @@ func isSchedulerName(directory, name string) bool {
 	})
 }
 
-// loadClusterDirectory returns the CA of an init or dev directory, and its client
-// configuration, which has the current addresses.
-func loadClusterDirectory(directory string) (*pki.Authority, clientfile.File, error) {
+// loadClusterDirectory returns the CA of an init or dev directory, and the client
+// configuration at configPath, which has the current addresses and the copy ID.
+func loadClusterDirectory(directory, configPath string) (*pki.Authority, clientfile.File, error) {
 	authority, err := pki.LoadAuthority(directory)
 	if err != nil {
 		var devError error
@@ -138,13 +140,15 @@ func loadClusterDirectory(directory string) (*pki.Authority, clientfile.File, er
 			return nil, clientfile.File{}, err
 		}
 	}
-	configPath := filepath.Join(directory, pki.ClientFile)
 	cluster, err := clientfile.Read(configPath)
+	if err == nil {
+		authority.CopyID, err = cluster.CopyID, clusterid.ValidateCopyID(cluster.CopyID)
+	}
 	if err != nil && !os.IsNotExist(err) {
 		return nil, clientfile.File{}, fmt.Errorf("%s: %w", configPath, err)
 	}
 	// The administrator's credentials hold the addresses that its commands have learned.
-	if credentials, err := pki.Load(cluster.Credentials); cluster.Credentials != "" && err == nil && credentials.SetSchedulers(cluster.Schedulers) == nil {
+	if credentials, err := pki.Load(cluster.Credentials); cluster.Credentials != "" && err == nil && credentials.SetSchedulers(cluster.Schedulers, cluster.CopyID) == nil {
 		cluster.Schedulers = credentials.Schedulers()
 	}
 	return authority, cluster, nil

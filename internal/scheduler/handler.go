@@ -17,7 +17,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/conversion"
 	"github.com/fathom-archive/chunksched/internal/scheduler/dashboard"
 	"github.com/fathom-archive/chunksched/internal/scheduler/nodeserver"
-	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -89,14 +88,12 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux.Handle(api.SchedulerServiceDeclareCopyProcedure, apiHandler)
 	mux.Handle("/healthz", pki.AnnounceClock(monitoringMux))
 	mux.Handle("/readyz", monitoringMux)
-	// This precedes each use of a fallback address, including the calls above.
-	mux.HandleFunc(addresslist.ProbePath, s.serveAddressProbe)
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
-	readyServices := s.requireReady(s.refuseCallersOfSource(s.announceAddresses(services)))
+	readyServices := s.requireReady(services)
 	mux.Handle(api.IdentityServiceJoinProcedure, s.acceptOriginEarly(readyServices))
 	mux.Handle(api.NodeServiceStreamWorkerProcedure, s.converter.ObserveWorkers(readyServices))
 	mux.Handle("/", readyServices)
-	return mux
+	return s.checkIdentity(mux)
 }
 
 // acceptOriginEarly lets a file origin join a scheduler that has no state. That scheduler

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/markdir"
 	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apiserver"
@@ -120,7 +121,7 @@ func (s *server) connectParts(archiveLocator *archive.Locator, config Config, pr
 	p, output := s.process, &coreOutput{}
 	s.driver = driver.New(p, schedulercore.Config{
 		OnLostCommits: func() { s.recovery.HandleArchiveConflict(errors.New("nodes have seen commits that the log lacks")) },
-		Session:       process.NewRandomID(), ClusterID: schedulercore.NewClusterID(), InitialSettings: p.GetSettings(), ReadWallClock: p.ReadMedianClock,
+		Session:       process.NewRandomID(), ClusterID: clusterid.New(), InitialSettings: p.GetSettings(), ReadWallClock: p.ReadMedianClock,
 		ProofKey: proofKey, FormerClusterID: formerClusterID, CACreatedAt: p.Credentials.GetCACreationTime(),
 	}, schedulercore.NewMachine(placement.New()), output)
 	s.handshakes = handshake.NewLimiter(p, handshake.Config{

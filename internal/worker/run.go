@@ -152,7 +152,7 @@ func openAndRun(ctx context.Context, config Config) error {
 	credentials, err := pki.Obtain(ctx, pki.JoinConfig{
 		Role: pki.RoleWorker, Token: config.JoinToken, Schedulers: config.Schedulers, Logger: config.Logger,
 		Directory: filepath.Join(config.DataDirectory, credentialsDirectory),
-		Name:      config.Name, DefaultName: deriveNameSuffix(config.DataDirectory),
+		Name:      config.Name, DefaultName: deriveNameSuffix(config.DataDirectory), ClusterID: store.ClusterID(),
 		AcceptJoin: func(response *pb.JoinResponse) error {
 			if response.PreviousMountPointHash == nil || store.ClusterID() != "" {
 				return nil

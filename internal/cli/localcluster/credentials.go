@@ -32,7 +32,7 @@ func openAuthority(directory string, schedulers []*Node, isNew bool) (*pki.Autho
 		if err != nil {
 			return nil, err
 		}
-		if err := credentials.SetSchedulers(listAddresses(schedulers)); err != nil {
+		if err := credentials.SetSchedulers(listAddresses(schedulers), ""); err != nil {
 			return nil, err
 		}
 		if err := credentials.Save(filepath.Join(directory, identity.Name)); err != nil {

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apicall"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -51,13 +52,13 @@ func (s *apiService) CreateInvitation(ctx context.Context, request *pb.CreateInv
 	if invitation, err = s.getInvitation(invitation.GetId()); err != nil {
 		return nil, err
 	}
-	token, err := s.process.Credentials.Authority().CreateInvitationToken(invitation, addresses)
+	token, err := s.process.Credentials.Authority().CreateInvitationToken(invitation, addresses, clusterid.GetCopyID(s.driver.GetClusterID()))
 	return &pb.CreateInvitationResponse{Invitation: invitation, Token: token}, err
 }
 
 // checkTokenAddresses keeps an invitation that can have no token out of the catalog.
 func checkTokenAddresses(authority *pki.Authority, invitation *pb.Invitation, addresses []string) error {
-	token, err := authority.CreateInvitationToken(invitation, addresses)
+	token, err := authority.CreateInvitationToken(invitation, addresses, "")
 	if err == nil {
 		_, err = pki.ParseToken(token)
 	}

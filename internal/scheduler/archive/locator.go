@@ -24,10 +24,15 @@ type Locator struct {
 	isRelocated bool
 }
 
+// GetDirectoryName returns the last element of each archive URL of a CA.
+func GetDirectoryName(credentials *pki.Credentials) string {
+	return fmt.Sprintf("%.8x", credentials.CAFingerprint())
+}
+
 // NewLocator validates baseURL, the value of --archive, which may be empty. It contacts no store.
 // The CA's fingerprint is part of each path, so that clusters can share a store.
 func NewLocator(baseURL string, origins *origin.Set, credentials *pki.Credentials) (*Locator, error) {
-	name := fmt.Sprintf("%.8x", credentials.CAFingerprint())
+	name := GetDirectoryName(credentials)
 	stores, isRelocated := origins.ListArchiveStores(name), false
 	if baseURL != "" {
 		store, err := origins.OpenArchiveStore(baseURL, name)

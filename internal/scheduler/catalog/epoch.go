@@ -72,14 +72,6 @@ func (c *Catalog) BecomeCopy(clusterID string) {
 	c.uploads.Clear()
 }
 
-// HasNodeReported is pb.CatalogHeader.NodeHasReported.
-func (c *Catalog) HasNodeReported() bool { return c.hasNodeReported }
-
-// NewNodeReportEffect sets HasNodeReported. It needs command version 5.
-func NewNodeReportEffect() *pb.CatalogEffect {
-	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_RecordNodeReport{RecordNodeReport: true}}
-}
-
 // NewEndRecoveryEffect resets RecoveredSequence.
 func NewEndRecoveryEffect() *pb.CatalogEffect {
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_EndRecovery{EndRecovery: true}}

@@ -5,6 +5,9 @@ import (
 	"sync"
 )
 
+// keyOwnAddress stores the last Config.AdvertiseAddress.
+const keyOwnAddress = "chunksched/own-address"
+
 // addressRecord is the durable part of an addressBook.
 type addressRecord struct {
 	// Configured is the address in Config.Peers. After a change, it is dialed first.
@@ -43,6 +46,31 @@ func newAddressBook(configured string, stored addressRecord, save func(addressRe
 		stored = addressRecord{Configured: configured, Baseline: baseline}
 	}
 	return &addressBook{save: save, record: stored, active: cmp.Or(stored.Moved, configured), isBaselineInherited: hasConfiguredChanged}
+}
+
+// forgetInheritedMoves discards what the peers have announced, if the configured address of any member has changed. The
+// data directory may then be a copy, and those announcements its source's. A peer that has moved announces that again.
+func (n *Node) forgetInheritedMoves() error {
+	var formerAddress string
+	if err := n.store.loadJSON(keyOwnAddress, &formerAddress); err != nil {
+		return err
+	}
+	hasChanged := formerAddress != "" && formerAddress != n.config.AdvertiseAddress
+	for _, p := range n.peers {
+		hasChanged = hasChanged || p.addresses.isBaselineInherited
+	}
+	for _, p := range n.peers {
+		if hasChanged {
+			if err := p.addresses.update(func(record *addressRecord) { record.Moved = "" }); err != nil {
+				return err
+			}
+			p.addresses.isBaselineInherited = true
+		}
+	}
+	if formerAddress == n.config.AdvertiseAddress {
+		return nil
+	}
+	return n.store.saveJSON(keyOwnAddress, n.config.AdvertiseAddress)
 }
 
 func (b *addressBook) getActive() string {

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func (c *testCluster) startEmptyAt(name, address string) *testProcess {
@@ -135,7 +133,6 @@ func TestCopiedAddressBookDoesNotAdvertiseAnAddressOfItsSource(t *testing.T) {
 }
 
 func TestCopyWithAReplacedPeersFormerAddressDoesNotAdvertiseItsSource(t *testing.T) {
-	testenv.ExpectFailure(t, "the copy advertises a scheduler of its source")
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, replaced, survivor := c.startAll()
 		c.stop(replaced)
@@ -150,5 +147,22 @@ func TestCopyWithAReplacedPeersFormerAddressDoesNotAdvertiseItsSource(t *testing
 		copied := c.startProcess(config)
 		defer c.stopProcess(copied)
 		require.NotContains(t, copied.GetAdvertisedAddresses(), "new:1", "the copy advertises a scheduler of its source")
+	})
+}
+
+func TestMovedPeerIsFoundAgainAfterAnotherAddressHasChanged(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, replaced, survivor := c.startAll()
+		c.stop(replaced)
+		c.processes[replaced] = c.startEmptyAt(replaced, "new:1")
+		c.commit(leader, "first")
+		c.requireCommands("first")
+		c.stop(survivor)
+
+		config := c.buildConfig(survivor)
+		config.Peers[leader.name] = "unreachable:1"
+		c.processes[survivor] = c.startProcess(config)
+		time.Sleep(settleTime)
+		require.Contains(t, c.processes[survivor].GetAdvertisedAddresses(), "new:1")
 	})
 }

@@ -42,7 +42,7 @@ func (n *Node) updateVerdict(seal *Seal, statuses []*nodeStatus, nominee string,
 	}
 	recovery, former := n.newRecoveryInput(statuses), n.archive.getVerdict()
 	verdict := diskVerdict{URL: seal.URL, HeadID: seal.HeadID}
-	input := verdictInput{seal.HeadID, n.store.getLastPosition(), recovery.IsAuthorized || recovery.IsCopy}
+	input := verdictInput{seal.HeadID, n.store.getLastPosition(), recovery.IsAuthorized || recovery.IsCopy()}
 	switch {
 	case former.input == input && former.Objection == "":
 		verdict.input = input

@@ -122,6 +122,9 @@ func (n *Node) load() (err error) {
 			return err
 		}
 	}
+	if err := n.forgetInheritedMoves(); err != nil {
+		return err
+	}
 	n.applier = &applier{node: n, machine: n.config.StateMachine}
 	n.applier.historyID.Store(new(string))
 	if err := n.store.loadJSON(keyHistoryID, n.applier.historyID.Load()); err != nil {

@@ -67,8 +67,8 @@ type Recovery struct {
 	FounderIDs []string
 	// IsAuthorized means that one of those members has had a call of AuthorizeRecovery.
 	IsAuthorized bool
-	// IsCopy means that one of them has had a call of DeclareCopy.
-	IsCopy bool
+	// CopyID is the latest result of DeclareCopy on one of them, or empty.
+	CopyID string
 	// IsFounder means that the archive already has a newer seal, whose FounderIDs name this process.
 	IsFounder bool
 	// NewerDiskURLs has the result of Config.GetArchiveURL for each other member whose disk is at least as new as this one.
@@ -97,8 +97,10 @@ type archiveState struct {
 	// isAbsent means that the store has just answered that it has no archive.
 	isAbsent atomic.Bool
 	// expectsSeal makes a node read the seal although it has a leader.
-	expectsSeal          atomic.Bool
-	isAuthorized, isCopy atomic.Bool
+	expectsSeal  atomic.Bool
+	isAuthorized atomic.Bool
+	// copyID is nil or the result of DeclareCopy.
+	copyID atomic.Pointer[string]
 	// verdict is nil until watchArchive has run.
 	verdict atomic.Pointer[diskVerdict]
 	// attemptCount counts this node's recoveries since it last had a leader.
@@ -129,8 +131,29 @@ func (n *Node) GetSealedHistoryID() string {
 // AuthorizeRecovery sets Recovery.IsAuthorized, until this node has a leader.
 func (n *Node) AuthorizeRecovery() { n.archive.isAuthorized.Store(true) }
 
-// DeclareCopy sets Recovery.IsCopy, until this node has a leader.
-func (n *Node) DeclareCopy() { n.archive.isCopy.Store(true) }
+// DeclareCopy offers copyID for Recovery.CopyID, until this node has a leader. A repetition returns the
+// first ID, with which a member may be sealing the archive, if this node or a peer that it has polled has one.
+func (n *Node) DeclareCopy(copyID string) string {
+	copyID = cmp.Or(n.GetDeclaredCopyID(), copyID)
+	n.archive.copyID.Store(&copyID)
+	return copyID
+}
+
+// GetDeclaredCopyID returns the ID that the next seal would give to a copy, or "".
+func (n *Node) GetDeclaredCopyID() string {
+	copyID := n.archive.getCopyID()
+	for _, p := range n.peers {
+		if status := p.getStatus(); status != nil {
+			copyID = max(copyID, status.CopyID)
+		}
+	}
+	return copyID
+}
+
+func (a *archiveState) getCopyID() string { return *cmp.Or(a.copyID.Load(), new(string)) }
+
+// IsCopy reports whether an administrator has declared a copy.
+func (r *Recovery) IsCopy() bool { return r.CopyID != "" }
 
 // Recover calls seal, which is like Config.Recover, whether or not the members have a leader.
 func (n *Node) Recover(ctx context.Context, seal func(context.Context, *Recovery) error) error {
@@ -160,7 +183,7 @@ func (n *Node) newRecoveryInput(statuses []*nodeStatus) *Recovery {
 		}
 		recovery.HasNewestLog = recovery.HasNewestLog && !n.store.getLastPosition().isBefore(status.Last)
 		recovery.Addresses[status.Name], recovery.FounderIDs = status.Address, append(recovery.FounderIDs, status.ProcessID)
-		recovery.IsAuthorized, recovery.IsCopy = recovery.IsAuthorized || status.IsRecoveryAuthorized, recovery.IsCopy || status.IsCopy
+		recovery.IsAuthorized, recovery.CopyID = recovery.IsAuthorized || status.IsRecoveryAuthorized, max(recovery.CopyID, status.CopyID)
 	}
 	return recovery
 }
@@ -264,7 +287,7 @@ func (n *Node) watchArchive() {
 	for ok := true; ok; ok = ctxtime.Sleep(n.ctx, minElectionTimeout) {
 		if leader, _ := n.GetLeader(); leader != "" && !n.archive.expectsSeal.Load() {
 			n.archive.isAuthorized.Store(false)
-			n.archive.isCopy.Store(false)
+			n.archive.copyID.Store(nil)
 			n.archive.verdict.Store(&diskVerdict{IsPending: true})
 			n.archive.nominee.Store(nil)
 			n.archive.attemptCount.Store(0)

@@ -78,7 +78,7 @@ type nodeStatus struct {
 	Nominee              string      `json:"nominee,omitempty"`
 	RecoveryRank         uint32      `json:"recovery_rank,omitempty"`
 	IsRecoveryAuthorized bool        `json:"is_recovery_authorized,omitempty"`
-	IsCopy               bool        `json:"is_copy,omitempty"`
+	CopyID               string      `json:"copy_id,omitempty"`
 	Verdict              diskVerdict `json:"verdict,omitzero"`
 	ArchiveURL           string      `json:"archive_url,omitempty"`
 	// UnreachableLeader names the leader if only the other follower accepts this node's connections.
@@ -106,7 +106,7 @@ func (n *Node) buildStatus() *nodeStatus {
 	status.Digest = n.agreement.getNewestDigest()
 	status.HistoryID = n.applier.getHistoryID()
 	status.IsDiskComplete = n.recovery.isDiskProven() || isClosed(n.recovery.ready)
-	status.RecoveryRank, status.IsCopy, status.Verdict = n.archive.getRank(), n.archive.isCopy.Load(), n.archive.getVerdict()
+	status.RecoveryRank, status.CopyID, status.Verdict = n.archive.getRank(), n.archive.getCopyID(), n.archive.getVerdict()
 	status.ArchiveURL = n.getArchiveURL()
 	leader, _ := n.GetLeader()
 	status.HasLeader, status.Nominee, status.IsRecoveryAuthorized = leader != "", loadString(&n.archive.nominee), n.archive.isAuthorized.Load()

@@ -26,7 +26,7 @@ func startProxy(t *testing.T, handlers ...http.Handler) (string, []*httptest.Ser
 		t.Cleanup(scheduler.Close)
 		schedulers, addresses = append(schedulers, scheduler), append(addresses, scheduler.Listener.Addr().String())
 	}
-	proxy, err := dashboard.NewProxy(addresses, schedulers[0].Client().Transport.(*http.Transport).TLSClientConfig)
+	proxy, err := dashboard.NewProxy(addresses, "", schedulers[0].Client().Transport.(*http.Transport).TLSClientConfig)
 	require.NoError(t, err)
 	server := httptest.NewServer(proxy.Handler())
 	t.Cleanup(server.Close)

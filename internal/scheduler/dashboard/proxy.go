@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 )
 
 const (
@@ -36,8 +38,8 @@ type Proxy struct {
 	preferred atomic.Int64
 }
 
-// NewProxy returns a proxy with a new secret. schedulers are host:port addresses.
-func NewProxy(schedulers []string, tlsConfig *tls.Config) (*Proxy, error) {
+// NewProxy returns a proxy with a new secret. schedulers are host:port addresses, and copyID is that of client.yaml.
+func NewProxy(schedulers []string, copyID string, tlsConfig *tls.Config) (*Proxy, error) {
 	if len(schedulers) == 0 {
 		return nil, errors.New("the client configuration names no scheduler")
 	}
@@ -47,7 +49,12 @@ func NewProxy(schedulers []string, tlsConfig *tls.Config) (*Proxy, error) {
 		// Pings end the wait for a paused scheduler before the page's timeout.
 		ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
 	}
-	return &Proxy{secret: rand.Text(), schedulers: slices.Clone(schedulers), client: &http.Client{Transport: transport, Timeout: pageTimeout + diagnosisTimeout + connectTimeout}}, nil
+	list := addresslist.New(addresslist.Config{Addresses: schedulers, CopyID: copyID})
+	client := &http.Client{
+		Transport: addresslist.Transport{RoundTripper: transport, List: list, IgnoresAnnouncements: true},
+		Timeout:   pageTimeout + diagnosisTimeout + connectTimeout,
+	}
+	return &Proxy{secret: rand.Text(), schedulers: slices.Clone(schedulers), client: client}, nil
 }
 
 // Path returns the path of the overview. Whoever knows it can read the dashboard.

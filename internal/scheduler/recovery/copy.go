@@ -15,7 +15,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
@@ -38,7 +37,7 @@ func hasArchivedAddresses(head *archive.Head, addresses map[string]string) bool 
 
 // checkAddresses keeps a copy of the cluster from fencing the original, and replaced schedulers from fencing their successors.
 func checkAddresses(head *archive.Head, recovery *consensus.Recovery) error {
-	if hasArchivedAddresses(head, recovery.Addresses) || recovery.IsAuthorized || recovery.IsCopy {
+	if hasArchivedAddresses(head, recovery.Addresses) || recovery.IsAuthorized || recovery.IsCopy() {
 		return nil
 	}
 	return fmt.Errorf("the archive belongs to the schedulers %v, and these are %v: if those are lost, run 'chunksched recover'; %s",
@@ -192,40 +191,6 @@ func writeCopiedArchive(ctx context.Context, target *archive.Archive, source *ca
 	return target.NewWriter().Adopt(ctx, state, driver.NewDetachedCheckpoint(placement.NewFromCatalog(source)))
 }
 
-// CopyRunningCluster makes schedulers that have a leader a copy of their cluster. They restart within a second afterwards.
-func (m *Manager) CopyRunningCluster(ctx context.Context, caller pki.Identity) error {
-	if err := m.restoreSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer m.restoreSlots.Release(1)
-	if _, err := driver.ReadLinearizable(ctx, m.driver, func(view driver.View) (any, error) { return nil, view.Core.CheckCanBecomeCopy(view.Now) }); err != nil {
-		return err
-	}
-	m.process.Logger.Warn("an administrator has declared a copy", "caller", caller.Name)
-	return m.process.Node.Recover(ctx, func(ctx context.Context, recovery *consensus.Recovery) error {
-		found, _, err := m.findArchive(ctx)
-		if err != nil {
-			return connect.NewError(connect.CodeUnavailable, err.Error())
-		}
-		archived, head, err := loadCatalog(ctx, found)
-		switch {
-		case err != nil:
-			return connect.NewError(connect.CodeUnavailable, err.Error())
-		case recovery.IsSuperseded(head.History):
-			return connect.NewError(connect.CodeUnavailable, "the schedulers are about to restart on a sealed archive")
-		case !hasArchivedAddresses(head, recovery.Addresses):
-			return connect.Errorf(connect.CodeFailedPrecondition, "%s is the archive of the copy's source: %s", found.URL(), copyAdvice)
-		}
-		return m.fillArchiveAsCopy(ctx, recovery, found, head, archived)
-	})
-}
-
-func (m *Manager) fillArchiveAsCopy(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, archived *catalog.Catalog) error {
-	archived.BecomeCopy(schedulercore.NewDeclaredCopyClusterID())
-	_, err := m.fillArchive(ctx, recovery, target, head, archived, nil)
-	return err
-}
-
 // sealAsCopy takes ownership of archived. It only reads found, unless that is the configured store.
 func (m *Manager) sealAsCopy(ctx context.Context, recovery *consensus.Recovery, found *archive.Archive, head *archive.Head, archived *catalog.Catalog) error {
 	target, err := m.selectCopyTarget(ctx, found, head, archived)
@@ -236,7 +201,9 @@ func (m *Manager) sealAsCopy(ctx context.Context, recovery *consensus.Recovery, 
 		// The next attempt finds that copy of the archive, and seals it.
 		return writeCopiedArchive(ctx, target, archived, head.History, head.Schedulers)
 	}
-	return m.fillArchiveAsCopy(ctx, recovery, target, head, archived)
+	archived.BecomeCopy(recovery.CopyID)
+	_, err = m.fillArchive(ctx, recovery, target, head, archived, nil)
+	return err
 }
 
 // findUploadsOfCopy returns a reason to refuse a backup that a copy with this cluster's ID has made, if restored has that copy's uploads.

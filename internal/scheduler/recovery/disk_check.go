@@ -31,7 +31,7 @@ const peerCount = 2
 // CheckDisk implements consensus.Config.CheckDisk.
 func (m *Manager) CheckDisk(ctx context.Context, recovery *consensus.Recovery) error {
 	found, head, err := m.findArchive(ctx)
-	if err != nil || recovery.IsCopy {
+	if err != nil || recovery.IsCopy() {
 		return err
 	}
 	if recovery.IsSuperseded(head.History) {

@@ -33,13 +33,12 @@ func ReadFormerClusterID(credentialsDirectory string) (string, error) {
 }
 
 // StoreFormerClusterID returns once this cluster's ID is stored, or ctx ends. Only a restart changes that ID.
-// The first ID is stored with the first submission, so that it precedes any publication. Only a cluster in use replaces it.
 func (m *Manager) StoreFormerClusterID(ctx context.Context) {
 	stored, _ := ReadFormerClusterID(m.credentialsDirectory) // An unreadable file is replaced.
 	for ctx.Err() == nil {
 		view := m.driver.Lock()
 		clusterID, progress := view.State.ClusterID(), view.WatchProgress()
-		isDue := view.Core.IsInUse() || stored == "" && view.State.PendingChangeCount() > 0
+		isDue := view.Core.IsEstablished()
 		view.Unlock()
 		switch {
 		case !isDue:

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
@@ -91,32 +92,33 @@ func (m *Manager) CheckNoConflict() error {
 }
 
 // AuthorizeRecovery lets a scheduler without a leader recover from an archive that it would otherwise refuse.
-// It reports whether the schedulers become a copy, which they also do if the archive's cluster is running on another store.
-func (m *Manager) AuthorizeRecovery(ctx context.Context, caller pki.Identity, asCopy bool) (isCopy bool, err error) {
+// It returns a copy ID if the schedulers become a copy, which they also do if the archive's cluster is running on another store.
+func (m *Manager) AuthorizeRecovery(ctx context.Context, caller pki.Identity, asCopy bool) (copyID string, err error) {
 	if err := m.restoreSlots.Acquire(ctx, 1); err != nil {
-		return false, err
+		return "", err
 	}
 	defer m.restoreSlots.Release(1)
 	if asCopy {
 		if err := m.archiveCopiedDisk(ctx, caller); connect.CodeOf(err) == connect.CodePermissionDenied {
-			return false, err
+			return "", err
 		} else if err != nil {
-			return false, connect.NewError(connect.CodeUnavailable, err.Error())
+			return "", connect.NewError(connect.CodeUnavailable, err.Error())
 		}
 	}
 	found, _, err := m.findArchive(ctx)
 	if err != nil {
-		return false, connect.NewError(connect.CodeUnavailable, err.Error())
+		return "", connect.NewError(connect.CodeUnavailable, err.Error())
 	}
 	// Only the archive knows whether the caller is revoked.
 	archived, head, err := loadCatalog(ctx, found)
 	if err != nil {
-		return false, connect.NewError(connect.CodeUnavailable, err.Error())
+		return "", connect.NewError(connect.CodeUnavailable, err.Error())
 	}
 	if archived.IsRevoked(caller.Name) {
-		return false, connect.Errorf(connect.CodePermissionDenied, "%s %v", caller, pki.ErrRevoked)
+		return "", connect.Errorf(connect.CodePermissionDenied, "%s %v", caller, pki.ErrRevoked)
 	}
-	if isCopy = asCopy; !isCopy {
+	isCopy := asCopy
+	if !isCopy {
 		err = m.checkOwnership(ctx, found, head, archived, m.process.GetSchedulerAddresses())
 		isCopy = errors.Is(err, errOwnerIsRunning) && m.isAtOtherURL(found, head, archived)
 	}
@@ -124,13 +126,12 @@ func (m *Manager) AuthorizeRecovery(ctx context.Context, caller pki.Identity, as
 		_, err = m.selectCopyTarget(ctx, found, head, archived)
 	}
 	if err != nil {
-		return false, connect.NewError(connect.CodeFailedPrecondition, err.Error())
+		return "", connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
 	m.process.Logger.Warn("an administrator has authorized a recovery", "caller", caller.Name, "archive", found.URL(), "as_copy", isCopy)
 	if isCopy {
-		m.process.Node.DeclareCopy()
-	} else {
-		m.process.Node.AuthorizeRecovery()
+		return m.process.Node.DeclareCopy(clusterid.NewForCopy()), nil
 	}
-	return isCopy, nil
+	m.process.Node.AuthorizeRecovery()
+	return "", nil
 }

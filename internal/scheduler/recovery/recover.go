@@ -80,7 +80,7 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 	if err != nil || recovery.IsSuperseded(head.History) {
 		return err
 	}
-	if recovery.IsCopy {
+	if recovery.IsCopy() {
 		return m.sealAsCopy(ctx, recovery, found, head, archived)
 	}
 	if err := m.checkOwnership(ctx, found, head, archived, recovery.Addresses); err != nil {
@@ -145,7 +145,7 @@ func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog
 // sealArchive makes state the archive's content. The state is stored first, so that a failing disk uses up no epoch.
 func (m *Manager) sealArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, state *placement.State, payload sealPayload) (err error) {
 	seal := archive.Seal{Epoch: state.Catalog().Epoch(), ClusterID: state.ClusterID(), Schedulers: m.process.GetSchedulerAddresses()}
-	payload.IsAuthorized, payload.IsFromEmptyDisk = recovery.IsAuthorized || recovery.IsCopy, m.isSealFromEmptyDisk(recovery, head, state.Catalog())
+	payload.IsAuthorized, payload.IsFromEmptyDisk = recovery.IsAuthorized || recovery.IsCopy(), m.isSealFromEmptyDisk(recovery, head, state.Catalog())
 	payload.PreviousEpoch, payload.PreviousHistoryID = head.Epoch, head.History
 	if payload.FounderIDs = recovery.FounderIDs; state.ClusterID() == head.ClusterId {
 		maps.Copy(seal.Schedulers, head.Schedulers)

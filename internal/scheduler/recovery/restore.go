@@ -11,7 +11,9 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
+	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -43,8 +45,11 @@ func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, 
 		}
 		// A repetition keeps the ID, to which the copy's nodes are bound.
 		clusterID, sourceID, number := m.driver.GetClusterID(), rollback.Backup.ClusterID(), rollback.Backup.LastNumber()
-		if !schedulercore.IsCopyClusterID(clusterID, sourceID, number) {
-			clusterID = schedulercore.NewCopyClusterID(sourceID, number)
+		if !clusterid.IsForBackup(clusterID, sourceID, number) {
+			// A backup of v0.3.0 or earlier names no archive, and so no CA.
+			sourceURL := rollback.Backup.ArchiveURL()
+			mayHaveSourceCA := sourceURL == "" || strings.Contains(sourceURL, archive.GetDirectoryName(m.process.Credentials))
+			clusterID = clusterid.NewForBackup(sourceID, number, mayHaveSourceCA)
 		}
 		rollback.Backup.BecomeCopy(clusterID)
 	}
@@ -112,8 +117,9 @@ func (c *restoreCall) replaceCluster(ctx context.Context) (*pb.RestoreResponse, 
 		// It is refused only if the backup has that state already.
 		backup.Apply(catalog.NewObjectStateEffect(id, catalog.ObjectWrong), catalog.Commit{})
 	}
+	copyID := clusterid.GetCopyID(backup.ClusterID())
 	snapshot, err := c.replaceClusterByBackup(ctx, backup)
-	return &pb.RestoreResponse{Snapshot: snapshot, ReplacedCluster: true, MissingCount: uint32(len(isMissing))}, err
+	return &pb.RestoreResponse{Snapshot: snapshot, ReplacedCluster: true, CopyId: copyID, MissingCount: uint32(len(isMissing))}, err
 }
 
 func (c *restoreCall) rollBackDatasets(ctx context.Context) (*pb.RestoreResponse, error) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -18,7 +19,7 @@ func startLaterCluster(t *testing.T, formerClusterID string) (*harness, *pb.Hell
 	hello := newHello(0)
 	hello.ClusterId, hello.ArchiveProof = "cluster", newHarness(t, 1).commitWithProof()
 	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New()), closed: map[schedulercore.StreamID]error{}}
-	config := schedulercore.Config{Session: 1, ClusterID: schedulercore.NewClusterID(), FormerClusterID: formerClusterID, NewPlanner: h.newPlanner}
+	config := schedulercore.Config{Session: 1, ClusterID: clusterid.New(), FormerClusterID: formerClusterID, NewPlanner: h.newPlanner}
 	h.core = schedulercore.New(config, h.machine, h, 0)
 	h.core.BecomeLeader(1, 0)
 	h.runFor(time.Second)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -22,7 +23,7 @@ func TestLateFirstStartNeedsADeclaration(t *testing.T) {
 		h.runFor(time.Second)
 		return h
 	}
-	clusterID := schedulercore.NewClusterID()
+	clusterID := clusterid.New()
 	h := startCluster(clusterID, "", 31*day)
 	assert.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), "over 30 days after")
 	assert.Equal(t, nodeprotocol.UnknownClusterID, h.getStatus().GetAwaitedClusterId())

@@ -59,8 +59,6 @@ type leader struct {
 	barrierCount   uint64
 	// isCycleInFlight means that a proposed cycle has not been applied.
 	isCycleInFlight bool
-	// isNodeReportProposed means that this term has proposed catalog.NewNodeReportEffect.
-	isNodeReportProposed bool
 	// usageCommands are the unproposed closings of the usageClosingPeriod that starts at usagePeriod.
 	usageCommands []*pb.Command
 	usagePeriod   time.Duration
@@ -168,7 +166,6 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.commitTimers(barrier, now)
 		l.updateRoster(now)
 		l.closeDueUsage()
-		l.recordNodeReport()
 		l.recordIssuedNumbers()
 		l.prepareNextProof(barrier, now)
 		// This keeps the connections open.

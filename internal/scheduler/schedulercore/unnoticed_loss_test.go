@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 )
@@ -66,7 +67,7 @@ func TestReturningWorkerStopsAClusterThatAWrongArchiveHasStarted(t *testing.T) {
 	hello := newHello(0)
 	hello.ClusterId, hello.ArchiveProof = "cluster", newHarness(t, 1).commitWithProof()
 	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New())}
-	h.core = schedulercore.New(schedulercore.Config{Session: 1, ClusterID: schedulercore.NewClusterID(), NewPlanner: h.newPlanner}, h.machine, h, 0)
+	h.core = schedulercore.New(schedulercore.Config{Session: 1, ClusterID: clusterid.New(), NewPlanner: h.newPlanner}, h.machine, h, 0)
 	h.core.BecomeLeader(1, 0)
 	h.runFor(time.Second)
 	h.addWorkers(1)

@@ -1,5 +1,7 @@
-// Package addresslist holds the scheduler addresses of a node or client, and
-// updates them from the addresses that the schedulers announce.
+// Package addresslist says which cluster a node or client belongs to, and where its schedulers are.
+//
+// Each request names the caller's copy ID, and a scheduler of another cluster refuses it without
+// announcing anything. So no address identifies a cluster, and every known one may be dialed.
 //
 // Configured addresses can be those of proxies, which an announcement must not
 // bypass. So a list accepts an announcement only from an address that it contains.
@@ -13,26 +15,24 @@ import (
 	"sync"
 )
 
-// Header carries an announcement in a scheduler's responses: the advertised
-// host:port of each scheduler, separated by commas.
-const Header = "Chunksched-Schedulers"
-
 // Record is the durable part of a List.
 type Record struct {
-	// Configured is the list that Learned derives from. Another one ignores the record.
+	// The other fields derive from Configured and CopyID. A list with another value of either ignores the record.
 	Configured []string `json:"configured"`
+	CopyID     string   `json:"copy_id,omitempty"`
 	// IsDefault is Config.IsDefault. A list that is not the default ignores such a record.
 	IsDefault bool `json:"is_default,omitempty"`
-	// Learned is the last accepted announcement.
+	// Learned is the last accepted announcement. It is nil while an override has equalled none.
 	Learned []string `json:"learned"`
-	// Indirect is the last announcement, if it differs from Learned and lacked the dialed
-	// address. It identifies the cluster in CheckAddress, and is never dialed.
-	Indirect []string `json:"indirect,omitempty"`
+	// ClusterID is that of the last cluster in use that has answered.
+	ClusterID string `json:"cluster_id,omitempty"`
 }
 
 // Config describes a List.
 type Config struct {
 	Addresses []string
+	// CopyID is empty unless the cluster is a copy with its source's CA.
+	CopyID string
 	// IsOverride means that Addresses are not those of the token or the credentials.
 	IsOverride bool
 	// IsDefault means that neither --schedulers nor client.yaml has named Addresses.
@@ -45,28 +45,42 @@ type Config struct {
 
 // List is safe for concurrent use.
 type List struct {
-	configured []string
-	isDefault  bool
-	save       func(Record) error
+	config Config
 
-	mutex sync.Mutex
-	// learned is nil while an override has equalled no announcement.
-	learned []string
-	// indirect is Record.Indirect.
-	indirect []string
+	mutex  sync.Mutex
+	record Record
 }
 
 // New returns a list that starts from what an earlier process has learned.
 func New(config Config) *List {
-	list := &List{configured: config.Addresses, isDefault: config.IsDefault, save: config.Save}
-	isNewlyNamed := config.Stored.IsDefault && !config.IsDefault
-	if len(config.Stored.Learned) > 0 && AreEqual(config.Stored.Configured, config.Addresses) && !isNewlyNamed {
-		list.learned, list.indirect = config.Stored.Learned, config.Stored.Indirect
-	} else if !config.IsOverride {
-		list.learned = config.Addresses
+	list, stored := &List{config: config}, config.Stored
+	list.SetCopyID(config.CopyID)
+	if isNewlyNamed := stored.IsDefault && !config.IsDefault; AreEqual(stored.Configured, config.Addresses) && stored.CopyID == config.CopyID && !isNewlyNamed {
+		if list.record.ClusterID = stored.ClusterID; len(stored.Learned) > 0 {
+			list.record.Learned = stored.Learned
+		}
 	}
 	return list
 }
+
+// SetCopyID makes the list that of another cluster, and forgets what it has learned. It stores nothing.
+func (l *List) SetCopyID(copyID string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.record = Record{Configured: l.config.Addresses, CopyID: copyID, IsDefault: l.config.IsDefault}
+	if !l.config.IsOverride {
+		l.record.Learned = l.config.Addresses
+	}
+}
+
+func (l *List) getRecord() Record {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.record
+}
+
+// GetCopyID returns Config.CopyID, or the last argument of SetCopyID.
+func (l *List) GetCopyID() string { return l.getRecord().CopyID }
 
 // AreEqual compares two lists in any order.
 func AreEqual(a, b []string) bool {
@@ -74,28 +88,25 @@ func AreEqual(a, b []string) bool {
 }
 
 // GetConfigured returns Config.Addresses.
-func (l *List) GetConfigured() []string { return l.configured }
+func (l *List) GetConfigured() []string { return l.config.Addresses }
 
 // GetCurrent returns the addresses at which the schedulers are expected.
 func (l *List) GetCurrent() []string {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.learned == nil {
-		return slices.Clone(l.configured)
+	if learned := l.getRecord().Learned; learned != nil {
+		return slices.Clone(learned)
 	}
-	return slices.Clone(l.learned)
+	return slices.Clone(l.config.Addresses)
 }
 
-// GetAll returns the current addresses, and then the other configured ones: a
-// scheduler may advertise an address that only its peers can reach. Another
-// cluster can have such a fallback address by now, which CheckAddress detects.
-func (l *List) GetAll() []string { return appendMissing(l.GetCurrent(), l.configured) }
+// GetAll returns the current addresses, and then the other configured ones: a replacement
+// may have been undone, and a scheduler may advertise an address that only its peers can reach.
+func (l *List) GetAll() []string { return appendMissing(l.GetCurrent(), l.config.Addresses) }
 
 // GetShuffled is GetAll with the current addresses in random order.
 func (l *List) GetShuffled() []string {
 	addresses := l.GetCurrent()
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return appendMissing(addresses, l.configured)
+	return appendMissing(addresses, l.config.Addresses)
 }
 
 func appendMissing(addresses, candidates []string) []string {
@@ -111,49 +122,35 @@ func appendMissing(addresses, candidates []string) []string {
 func (l *List) Learn(dialedAddress string, announced []string, logger *slog.Logger) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if AreEqual(announced, l.learned) {
-		l.setIndirect(nil, logger)
+	if AreEqual(announced, l.record.Learned) || !slices.Contains(announced, dialedAddress) {
 		return
 	}
-	if !slices.Contains(announced, dialedAddress) {
-		// A list that equals the configured one has no fallback address to check.
-		if len(announced) > 0 && l.learned != nil && !AreEqual(l.learned, l.configured) {
-			l.setIndirect(announced, logger)
+	if l.record.Learned == nil {
+		if !AreEqual(announced, l.config.Addresses) {
+			return
 		}
-		return
+		announced = l.config.Addresses // The same addresses, in the user's order.
 	}
-	if l.learned == nil && !AreEqual(announced, l.configured) {
-		return
-	}
-	if l.learned == nil {
-		announced = l.configured // The same addresses, in the user's order.
-	}
-	l.learned, l.indirect = announced, nil
+	l.record.Learned = announced
 	logger.Info("learned the scheduler addresses", "addresses", announced)
 	l.saveRecord(logger)
 }
 
-// appendIndirect appends the addresses of Record.Indirect that addresses lacks.
-func (l *List) appendIndirect(addresses []string) []string {
+func (l *List) learnClusterID(clusterID string, logger *slog.Logger) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return appendMissing(addresses, l.indirect)
-}
-
-// setIndirect requires the mutex.
-func (l *List) setIndirect(announced []string, logger *slog.Logger) {
-	if !AreEqual(announced, l.indirect) {
-		l.indirect = announced
+	if clusterID != "" && clusterID != l.record.ClusterID {
+		l.record.ClusterID = clusterID
 		l.saveRecord(logger)
 	}
 }
 
 // saveRecord requires the mutex.
 func (l *List) saveRecord(logger *slog.Logger) {
-	if l.save == nil {
+	if l.config.Save == nil {
 		return
 	}
-	if err := l.save(Record{Configured: l.configured, IsDefault: l.isDefault, Learned: l.learned, Indirect: l.indirect}); err != nil {
+	if err := l.config.Save(l.record); err != nil {
 		logger.Warn("cannot store the scheduler addresses; they apply until this process ends", "error", err)
 	}
 }

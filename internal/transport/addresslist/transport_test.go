@@ -2,84 +2,111 @@ package addresslist
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-func TestTransportSendsNoRequestToAnotherClusterAtAFallbackAddress(t *testing.T) {
-	// The test's server has the address "self". The configured addresses are a, b and self.
-	for name, test := range map[string]struct {
-		learned, announced string
-		probeStatus        int
-		expectedError      string
-		expectedCurrent    string
-	}{
-		"a copy":                             {"a,b,n", "x,y,self", 200, "belongs to the cluster at", "a,b,n"},
-		"a copy at all configured addresses": {"x,y,z", "a,b,self", 200, "belongs to the cluster at", "x,y,z"},
-		"a copy behind a proxy":              {"a,b,n", "x,y,z", 200, "belongs to the cluster at", "a,b,n"},
-		"another cluster of v0.4.0":          {"a,b,n", "x,y,self", 404, "belongs to the cluster at", "a,b,n"},
-		"v0.4.0 is not ready":                {"a,b,n", "", 503, "announces no addresses", "a,b,n"},
-		"an address for peers only":          {"a,b,n", "a,b,n", 200, "", "a,b,n"},
-		"an address for peers of v0.4.0":     {"a,b,n", "a,b,n", 404, "", "a,b,n"},
-		"a replacement is undone":            {"a,b,n", "a,b,self", 200, "", "a,b,self"},
-		"a join":                             {"a,b,n", "", 200, "", "a,b,n"},
-		"a current address needs no probe":   {"a,n,self", "x,y,self", 503, "", "x,y,self"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var isCalled atomic.Bool
-			server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				writer.Header().Set(Header, strings.ReplaceAll(test.announced, "self", request.Host))
-				if request.URL.Path == ProbePath {
-					writer.WriteHeader(test.probeStatus)
-				} else {
-					isCalled.Store(true)
-				}
-			}))
-			defer server.Close()
-			parseList := func(text string) []string {
-				return strings.Split(strings.ReplaceAll(text, "self", server.Listener.Addr().String()), ",")
-			}
-			configured := parseList("a,b,self")
-			list := New(Config{Addresses: configured, Stored: Record{Configured: configured, Learned: parseList(test.learned)}})
-			client := http.Client{Transport: Transport{Transport: server.Client().Transport.(*http.Transport), List: list}}
-			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+"/call", strings.NewReader("change"))
-			require.NoError(t, err)
-			response, err := client.Do(request)
-			if err == nil {
-				require.NoError(t, response.Body.Close())
-			}
-			if test.expectedError == "" {
-				assert.NoError(t, err)
-			} else {
-				assert.ErrorContains(t, err, test.expectedError)
-			}
-			assert.Equal(t, test.expectedError == "", isCalled.Load())
-			assert.Equal(t, parseList(test.expectedCurrent), list.GetCurrent())
-		})
+// mockScheduler answers each request with header, and records the last one.
+type mockScheduler struct {
+	header  http.Header
+	request *http.Request
+}
+
+func (m *mockScheduler) RoundTrip(request *http.Request) (*http.Response, error) {
+	m.request = request
+	return &http.Response{StatusCode: http.StatusOK, Header: m.header, Body: http.NoBody}, nil
+}
+
+// callScheduler returns the header that the scheduler at address has received.
+func callScheduler(t *testing.T, list *List, address string, responseHeader http.Header) http.Header {
+	require.Contains(t, list.GetAll(), address)
+	scheduler := &mockScheduler{header: responseHeader}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+address+"/call", nil)
+	require.NoError(t, err)
+	response, err := Transport{RoundTripper: scheduler, List: list}.RoundTrip(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Empty(t, request.Header)
+	require.Equal(t, "/call", scheduler.request.URL.Path)
+	return scheduler.request.Header
+}
+
+// newStoredConfig has the addresses a, b and c, and saves its record in Stored.
+func newStoredConfig() (config *Config, saveCount *int) {
+	config, saveCount = &Config{Addresses: []string{"a", "b", "c"}}, new(int)
+	config.Save = func(record Record) error {
+		config.Stored = record
+		*saveCount++
+		return nil
+	}
+	return config, saveCount
+}
+
+func learnAll(list *List, dialedAddress string, announcements ...string) {
+	for _, announcement := range announcements {
+		list.Learn(dialedAddress, strings.Fields(announcement), logger)
 	}
 }
 
-func TestExpectsInitialCluster(t *testing.T) {
-	initial := []string{"a", "b", "c"}
-	for name, test := range map[string]struct {
-		dialed, expected, announced string
-		expectedResult              bool
-	}{
-		"a caller of the source":                 {"a", "a,b,c", "a,x,y", true},
-		"one that missed the second replacement": {"n", "n,b,c", "n,x,y", true},
-		"a caller of the copy":                   {"a", "a,x,y", "a,x,y", false},
-		"two replacements in the copy":           {"a", "a,x,y", "a,p,q", false},
-		"a replacement in a clone":               {"a", "a,b,c", "a,b,x", false},
-		"an override with one address":           {"a", "a", "a,x,y", false},
-		"proxies at the initial addresses":       {"a", "a,b,c", "x,y,z", false},
-		"a caller of v0.4.0":                     {"a", "", "a,x,y", false},
-	} {
-		request := &http.Request{Host: test.dialed, Header: http.Header{expectedHeader: {test.expected}}}
-		assert.Equal(t, test.expectedResult, ExpectsInitialCluster(request, parseAddresses(test.announced), initial), name)
+func TestRequestsNameTheClusterThatHasAnswered(t *testing.T) {
+	config, saveCount := newStoredConfig()
+	config.IsOverride = true
+	assert.Empty(t, callScheduler(t, New(*config), "a", http.Header{ClusterIDHeader: {"cluster"}}))
+	for _, responseHeader := range []http.Header{{ClusterIDHeader: {"cluster"}}, {}, {}} {
+		assert.Equal(t, http.Header{ClusterIDHeader: {"cluster"}}, callScheduler(t, New(*config), "a", responseHeader))
 	}
+	assert.Equal(t, 1, *saveCount)
+}
+
+func TestCopyUsesNothingThatWasLearnedFromItsSource(t *testing.T) {
+	config, _ := newStoredConfig()
+	list := New(*config)
+	callScheduler(t, list, "a", http.Header{Header: {"a,y,z"}, ClusterIDHeader: {"source"}})
+	require.Equal(t, strings.Fields("a y z b c"), New(*config).GetAll())
+
+	config.CopyID = "copy"
+	list.SetCopyID("copy")
+	for _, list := range []*List{list, New(*config)} {
+		assert.Equal(t, strings.Fields("a b c"), list.GetAll())
+		assert.Equal(t, http.Header{CopyIDHeader: {"copy"}}, callScheduler(t, list, "a", nil))
+	}
+}
+
+func TestFallbackAddressesSurviveReplacementsInAPeerNetwork(t *testing.T) {
+	config, _ := newStoredConfig()
+	list := New(*config)
+	learnAll(list, "a", "a b p3", "a p2 p3", "p1 p2 p3", "p1 q2 p3", "p1 q2 q3", "p1 q2 q3", "")
+	for _, list := range []*List{list, New(*config)} {
+		callScheduler(t, list, "b", http.Header{Header: {"p1,q2,q3"}})
+		assert.Equal(t, strings.Fields("a p2 p3 b c"), list.GetAll())
+	}
+}
+
+func TestRepeatedAnnouncementsAreNotStored(t *testing.T) {
+	config, saveCount := newStoredConfig()
+	list := New(*config)
+	learnAll(list, "a", "p1 p2 p3")
+	require.Zero(t, *saveCount, "a list of proxies")
+	for _, dialedAddress := range []string{"a", "b", "a", "b"} {
+		learnAll(list, dialedAddress, "a p2 p3")
+	}
+	assert.Equal(t, 1, *saveCount)
+}
+
+func TestIdleClientUsesFallbackAddressesAfterReplacementsInAPeerNetwork(t *testing.T) {
+	config, _ := newStoredConfig()
+	learnAll(New(*config), "a", "a p2 p3")
+	callScheduler(t, New(*config), "b", http.Header{Header: {"p1,q2,q3"}})
+}
+
+func TestIdleClientReachesSchedulersThatReturnedToTheirFirstAddresses(t *testing.T) {
+	config, _ := newStoredConfig()
+	list := New(*config)
+	learnAll(list, "c", "x b c", "x y c")
+	learnAll(list, "x", "x y z")
+	callScheduler(t, New(*config), "a", http.Header{Header: {"a,b,c"}})
+	assert.Equal(t, strings.Fields("a b c"), New(*config).GetAll())
 }

@@ -3,11 +3,13 @@
 package clientfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 
@@ -24,6 +26,8 @@ type File struct {
 	Version int `yaml:"version"`
 	// Schedulers are host:port addresses. They default to those of the credentials.
 	Schedulers []string `yaml:"schedulers,omitempty"`
+	// CopyID is empty unless the cluster is a copy with its source's CA. Both can share Credentials.
+	CopyID string `yaml:"copy_id,omitempty"`
 	// Credentials is a directory for pki.Load. A client that only queries needs none.
 	Credentials string `yaml:"credentials,omitempty"`
 	// Gateways are base URLs.
@@ -68,6 +72,36 @@ func Write(path string, file File) error {
 	file.Version = formatVersion
 	text, err := yaml.Marshal(file)
 	if err != nil {
+		return err
+	}
+	return fsync.WriteFile(path, text, 0o600)
+}
+
+// WriteCopyID replaces only the key copy_id of a file that Read accepts, and so keeps its comments and relative paths.
+func WriteCopyID(path, copyID string) error {
+	const key = "copy_id"
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var document yaml.Node
+	if err := yaml.Unmarshal(text, &document); err != nil || len(document.Content) == 0 {
+		return cmp.Or(err, errors.New("it is empty"))
+	}
+	mapping, entries := document.Content[0], []*yaml.Node{}
+	for entry := range slices.Chunk(mapping.Content, 2) {
+		if entry[0].Value != key {
+			entries = append(entries, entry...)
+		}
+	}
+	if mapping.Content = entries; copyID != "" {
+		mapping.Content = append(entries, &yaml.Node{Kind: yaml.ScalarNode, Value: key}, &yaml.Node{Kind: yaml.ScalarNode, Value: copyID})
+	}
+	if text, err = yaml.Marshal(&document); err != nil {
 		return err
 	}
 	return fsync.WriteFile(path, text, 0o600)

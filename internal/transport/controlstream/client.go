@@ -130,11 +130,8 @@ func (c *Client) dial(ctx context.Context, address string) (*connection, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := c.addresses.CheckAddress(ctx, clientConn, address); err != nil {
-		_ = clientConn.Close()
-		return nil, err
-	}
-	client := httpserver.NewConnectClient(&http.Client{Transport: clientConn}, address, c.options...)
+	identified := addresslist.Transport{RoundTripper: clientConn, List: c.addresses, IgnoresAnnouncements: true}
+	client := httpserver.NewConnectClient(&http.Client{Transport: identified}, address, c.options...)
 	return &connection{
 		ClientConn: clientConn, address: address, socket: socket,
 		service: chunkschedv1connect.NewNodeServiceClient(client), usage: chunkschedv1connect.NewUsageServiceClient(client),

@@ -61,24 +61,22 @@ func TestDialOrderEndsWithTheLostAndTheReplacedAddress(t *testing.T) {
 	assert.Equal(t, []string{"lost", "replaced"}, order.getAddresses("lost")[2:])
 }
 
-func TestNodeDialsAFallbackAddressOnlyForItsOwnCluster(t *testing.T) {
-	for announced, isAccepted := range map[string]bool{"a:1,b:1,new:1": true, "x:1,y:1,z:1": false} {
-		t.Run(announced, func(t *testing.T) {
-			f := newFixture(t, 1)
-			fallback := pkitest.Serve(t, f.schedulers[0].PublicServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-				writer.Header().Set(addresslist.Header, announced)
-			}))
-			client, configured := f.newClient(), []string{"a:1", "b:1", fallback}
-			client.addresses = addresslist.New(addresslist.Config{
-				Addresses: configured, Stored: addresslist.Record{Configured: configured, Learned: []string{"a:1", "b:1", "new:1"}},
-			})
-			connection, err := client.dial(t.Context(), fallback)
-			if isAccepted {
-				require.NoError(t, err)
-				assert.NoError(t, connection.Close())
-			} else {
-				assert.ErrorContains(t, err, "belongs to the cluster at")
-			}
-		})
-	}
+func TestNodeNamesItsCopyAtAFallbackAddress(t *testing.T) {
+	f, copyIDs := newFixture(t, 1), make(chan string, 1)
+	fallback := pkitest.Serve(t, f.schedulers[0].PublicServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		copyIDs <- request.Header.Get(addresslist.CopyIDHeader)
+		writer.Header().Set(addresslist.Header, "x:1,y:1,"+request.Host)
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	client, configured, learned := f.newClient(), []string{"a:1", "b:1", fallback}, []string{"a:1", "b:1", "new:1"}
+	client.addresses = addresslist.New(addresslist.Config{
+		Addresses: configured, CopyID: "copy", Stored: addresslist.Record{Configured: configured, CopyID: "copy", Learned: learned},
+	})
+	connection, err := client.dial(t.Context(), fallback)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = connection.usage.GetOwnUsage(t.Context(), nil)
+	require.Error(t, err)
+	assert.Equal(t, "copy", <-copyIDs)
+	assert.Equal(t, learned, client.addresses.GetCurrent(), "only an accepted stream announces addresses")
 }

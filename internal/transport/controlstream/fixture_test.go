@@ -160,7 +160,7 @@ func newFixture(t *testing.T, schedulerCount int) *fixture {
 
 func (f *fixture) newClient() *Client {
 	credentials := f.cluster.Issue(pki.RoleWorker, "w1")
-	require.NoError(f.t, credentials.SetSchedulers(f.addresses))
+	require.NoError(f.t, credentials.SetSchedulers(f.addresses, ""))
 	client, err := NewClient(credentials, slog.New(slog.DiscardHandler))
 	require.NoError(f.t, err)
 	client.heartbeatInterval.Store(int64(f.heartbeatInterval))

@@ -3,37 +3,17 @@ package pki_test
 import (
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 )
-
-func TestCopiedCredentialsReachACopyAtAllFormerAddresses(t *testing.T) {
-	testenv.ExpectFailure(t, "the copy's client dials the source")
-	formerAddresses := []string{"a:1", "b:1", "c:1"}
-	loadCredentials := func(directory string) *pki.Credentials {
-		credentials, err := pki.Load(directory)
-		require.NoError(t, err)
-		require.NoError(t, credentials.SetSchedulers(formerAddresses))
-		return credentials
-	}
-	sourceDirectory, copyDirectory := t.TempDir(), t.TempDir()
-	require.NoError(t, pkitest.New(t).Issue(pki.RoleAdmin, "admin").Save(sourceDirectory))
-	list := loadCredentials(sourceDirectory).SchedulerList()
-	for _, announced := range [][]string{formerAddresses, {"b:1", "c:1", "x:1"}, {"c:1", "x:1", "y:1"}, {"x:1", "y:1", "z:1"}} {
-		list.Learn(announced[0], announced, slog.New(slog.DiscardHandler))
-	}
-	require.Equal(t, []string{"x:1", "y:1", "z:1"}, loadCredentials(sourceDirectory).Schedulers())
-
-	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(sourceDirectory)))
-	assert.Equal(t, formerAddresses, loadCredentials(copyDirectory).Schedulers(), "the copy's client dials the source")
-}
 
 func TestNewSchedulersFlagReplacesTheLearnedAddresses(t *testing.T) {
 	first, last := []string{"a:1", "b:1", "c:1"}, []string{"x:1", "y:1", "z:1"}
@@ -57,4 +37,38 @@ func TestNewSchedulersFlagReplacesTheLearnedAddresses(t *testing.T) {
 			assert.Equal(t, test.expected, obtainList(test.laterFlag).GetCurrent())
 		})
 	}
+}
+
+func TestNodeTakesItsCopyIDFromItsTokenOrItsStoredCluster(t *testing.T) {
+	copyID := clusterid.NewForCopy()
+	for name, test := range map[string]struct{ tokenCopyID, storedClusterID, expected string }{
+		"a node of the source":         {"", clusterid.New(), ""},
+		"a token of a copy":            {copyID, "", copyID},
+		"a node of a copy from v0.5.0": {"", copyID, copyID},
+		"a directory of another copy":  {copyID, clusterid.NewForCopy(), copyID},
+	} {
+		cluster := pkitest.New(t, "a:1")
+		cluster.Authority.CopyID = test.tokenCopyID
+		config := pki.JoinConfig{
+			Directory: cluster.IssueDirectory(pki.RoleWorker, "worker"), Token: cluster.CreateToken(pki.RoleWorker, "worker"), ClusterID: test.storedClusterID,
+		}
+		credentials, err := pki.Obtain(t.Context(), config)
+		require.NoError(t, err)
+		assert.Equal(t, test.expected, credentials.SchedulerList().GetCopyID(), name)
+
+		require.NoError(t, credentials.Save(config.Directory))
+		credentials, err = pki.Obtain(t.Context(), pki.JoinConfig{Directory: config.Directory})
+		require.NoError(t, err)
+		assert.Equal(t, test.expected, credentials.SchedulerList().GetCopyID(), "%s, without the token", name)
+	}
+}
+
+func TestAddressFileOfV050KeepsItsLearnedAddresses(t *testing.T) {
+	directory := pkitest.New(t, "a:1").IssueDirectory(pki.RoleAdmin, "admin")
+	const record = `{"configured":["a:1"],"is_default":true,"learned":["x:1"],"indirect":["p:1"]}`
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "schedulers.json"), []byte(record), 0o600))
+	credentials, err := pki.Load(directory)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"x:1", "a:1"}, credentials.SchedulerList().GetAll())
+	assert.ErrorContains(t, credentials.SetSchedulers(nil, "staging"), `invalid copy ID "staging"`)
 }

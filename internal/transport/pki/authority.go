@@ -31,6 +31,8 @@ type Authority struct {
 	// CertificateLifetime, if not zero, replaces the default lifetime of the
 	// certificates issued. Set it before the first use.
 	CertificateLifetime time.Duration
+	// CopyID is that of the tokens of CreateToken.
+	CopyID string
 
 	certificate *x509.Certificate
 	key         *ecdsa.PrivateKey
@@ -81,7 +83,7 @@ func (a *Authority) IssueAt(issuedAt time.Time, identity Identity, hosts ...stri
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := newCredentials(a.certificate, &tls.Certificate{Leaf: leaf, PrivateKey: key}, a.schedulers, "")
+	credentials, err := newCredentials(a.certificate, &tls.Certificate{Leaf: leaf, PrivateKey: key}, directoryMetadata{Schedulers: a.schedulers}, "")
 	if err == nil && identity.Role == RoleScheduler {
 		credentials.authority = a
 	}

@@ -40,7 +40,7 @@ func callSchedulers[Request, Response any](ctx context.Context, config *tls.Conf
 		return nil, refusedError{err}
 	}
 	// A dial outlives its request, so the transport needs timeouts of its own.
-	httpClient := &http.Client{Transport: addresslist.Transport{List: list, Transport: &http.Transport{
+	httpClient := &http.Client{Transport: addresslist.Transport{List: list, RoundTripper: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: timeout}).DialContext,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: timeout,

@@ -50,7 +50,7 @@ type Credentials struct {
 	schedulerNames atomic.Pointer[[]string]
 }
 
-func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate, schedulers []string, directory string) (*Credentials, error) {
+func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate, metadata directoryMetadata, directory string) (*Credentials, error) {
 	identity, err := readIdentity(keyPair.Leaf)
 	if err != nil {
 		return nil, err
@@ -60,7 +60,7 @@ func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate, schedulers [
 		return nil, err
 	}
 	credentials := &Credentials{identity: identity, ca: ca, roots: newPool(ca), directory: directory, sessions: sessionCache{sessions}}
-	credentials.schedulers = openAddressList(directory, schedulers, nil)
+	credentials.schedulers = openAddressList(directory, metadata.Schedulers, nil, metadata.CopyID)
 	if err := credentials.checkKeyPair(keyPair); err != nil {
 		return nil, err
 	}

@@ -33,6 +33,8 @@ const (
 type directoryMetadata struct {
 	Version    int      `json:"version"`
 	Schedulers []string `json:"schedulers"`
+	// CopyID is that of the token with which a node has joined. A client has its own in client.yaml.
+	CopyID string `json:"copy_id,omitempty"`
 }
 
 // Load reads a credentials directory. Renewals are stored there. The error
@@ -58,7 +60,7 @@ func readCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := newCredentials(ca, keyPair, metadata.Schedulers, directory)
+	credentials, err := newCredentials(ca, keyPair, metadata, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +142,7 @@ func readMetadata(directory string) (metadata directoryMetadata, err error) {
 
 // Save writes the credentials to a directory, creating it if necessary, for Load.
 func (c *Credentials) Save(directory string) error {
-	if err := writeTrust(directory, c.ca, c.schedulers.GetConfigured()); err != nil {
+	if err := writeTrust(directory, c.ca, c.schedulers.GetConfigured(), c.schedulers.GetCopyID()); err != nil {
 		return err
 	}
 	if c.authority != nil {
@@ -152,8 +154,8 @@ func (c *Credentials) Save(directory string) error {
 	return writeKeyPair(filepath.Join(directory, NodeFile), keyPair.Leaf, keyPair.PrivateKey)
 }
 
-func writeTrust(directory string, ca *x509.Certificate, schedulers []string) error {
-	metadata, err := json.Marshal(directoryMetadata{Version: directoryVersion, Schedulers: schedulers})
+func writeTrust(directory string, ca *x509.Certificate, schedulers []string, copyID string) error {
+	metadata, err := json.Marshal(directoryMetadata{Version: directoryVersion, Schedulers: schedulers, CopyID: copyID})
 	if err != nil {
 		return err
 	}

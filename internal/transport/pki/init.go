@@ -99,7 +99,7 @@ func (a *Authority) writeCluster(directory string, schedulers []SchedulerSpec) e
 	if err := clientfile.Write(filepath.Join(directory, ClientFile), clientfile.File{Schedulers: a.schedulers, Credentials: AdminName}); err != nil {
 		return err
 	}
-	if err := writeTrust(directory, a.certificate, a.schedulers); err != nil {
+	if err := writeTrust(directory, a.certificate, a.schedulers, ""); err != nil {
 		return err
 	}
 	return writeKeyPair(filepath.Join(directory, authorityFile), a.certificate, a.key)

@@ -13,9 +13,9 @@ import (
 // An invitation is a token without a name. The joining worker chooses one, and the catalog counts the uses.
 
 // CreateInvitationToken returns the secret of an invitation. ParseToken checks its fields.
-func (a *Authority) CreateInvitationToken(invitation *pb.Invitation, schedulers []string) (string, error) {
+func (a *Authority) CreateInvitationToken(invitation *pb.Invitation, schedulers []string, copyID string) (string, error) {
 	return a.signToken(&pb.JoinToken{
-		Schedulers: schedulers, Role: string(RoleWorker), Operator: invitation.GetOperator(), InvitationId: invitation.GetId(),
+		Schedulers: schedulers, Role: string(RoleWorker), Operator: invitation.GetOperator(), InvitationId: invitation.GetId(), CopyId: copyID,
 		ExpiresAtUnixSeconds: (invitation.GetExpiresAtUnixMilliseconds() + 999) / 1000,
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -43,6 +44,8 @@ type JoinConfig struct {
 	Directory string
 	// Schedulers, if not empty, replaces the token's or the directory's addresses.
 	Schedulers []string
+	// ClusterID is the one that the node has stored, if any. It gives the copy ID to a node of a copy from v0.5.0, whose token has none.
+	ClusterID string
 	// AcceptJoin, if set, can refuse a new certificate before it is stored.
 	AcceptJoin func(*pb.JoinResponse) error
 	// Logger may be nil, for slog.Default.
@@ -76,17 +79,18 @@ func Obtain(ctx context.Context, config JoinConfig) (*Credentials, error) {
 	if err := validateAddresses(addresses); err != nil {
 		return nil, err
 	}
+	token.CopyID = cmp.Or(token.CopyID, clusterid.GetCopyID(config.ClusterID))
 	credentials, err := loadForToken(config.Directory, token)
 	if errors.Is(err, errJoinRequired) {
 		// Addresses that were learned before the certificate expired still apply.
-		credentials, err = joinAndSave(ctx, config, token, openAddressList(config.Directory, token.Schedulers, config.Schedulers))
+		credentials, err = joinAndSave(ctx, config, token, openAddressList(config.Directory, token.Schedulers, config.Schedulers, token.CopyID))
 	}
 	if err != nil {
 		return nil, err
 	}
 	credentials.joinToken = config.Token
-	credentials.schedulers = openAddressList(config.Directory, token.Schedulers, nil)
-	return credentials, credentials.SetSchedulers(config.Schedulers)
+	credentials.schedulers = openAddressList(config.Directory, token.Schedulers, nil, token.CopyID)
+	return credentials, credentials.SetSchedulers(config.Schedulers, token.CopyID)
 }
 
 func loadWithoutToken(config JoinConfig) (*Credentials, error) {
@@ -107,7 +111,7 @@ func loadWithoutToken(config JoinConfig) (*Credentials, error) {
 	if err := config.checkName(credentials.identity); err != nil {
 		return nil, err
 	}
-	return credentials, credentials.SetSchedulers(config.Schedulers)
+	return credentials, credentials.SetSchedulers(config.Schedulers, clusterid.GetCopyID(config.ClusterID))
 }
 
 var errJoinRequired = errors.New("no usable credentials are stored")
@@ -155,7 +159,7 @@ func joinAndSave(ctx context.Context, config JoinConfig, token *Token, addresses
 			return nil, err
 		}
 	}
-	credentials, err := newCredentials(ca, &tls.Certificate{Leaf: leaf, PrivateKey: key}, token.Schedulers, config.Directory)
+	credentials, err := newCredentials(ca, &tls.Certificate{Leaf: leaf, PrivateKey: key}, directoryMetadata{Schedulers: token.Schedulers, CopyID: token.CopyID}, config.Directory)
 	if err != nil || config.Directory == "" {
 		return credentials, err
 	}

@@ -34,6 +34,8 @@ type Token struct {
 	InvitationID string
 	// Schedulers are host:port addresses.
 	Schedulers []string
+	// CopyID is empty unless the cluster is a copy with its source's CA.
+	CopyID string
 	// ExpiresAt is zero if the token is valid until its name is revoked.
 	ExpiresAt     time.Time
 	CAFingerprint [sha256.Size]byte
@@ -54,6 +56,7 @@ func (a *Authority) CreateToken(identity Identity, lifetime time.Duration, sched
 	}
 	message := &pb.JoinToken{
 		Schedulers: schedulers,
+		CopyId:     a.CopyID,
 		Role:       string(identity.Role),
 		Name:       identity.Name,
 		Operator:   identity.Operator,
@@ -105,6 +108,7 @@ func ParseToken(text string) (*Token, error) {
 		Identity:      Identity{Role: Role(message.Role), Name: message.Name, Operator: message.Operator, Datasets: message.Datasets},
 		InvitationID:  message.InvitationId,
 		Schedulers:    message.Schedulers,
+		CopyID:        message.CopyId,
 		CAFingerprint: [sha256.Size]byte(message.CaFingerprint),
 		digest:        sha256.Sum256([]byte(tokenPrefix + payloadText)),
 		signature:     signature,
