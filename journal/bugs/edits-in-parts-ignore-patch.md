@@ -11,3 +11,5 @@
 **Cost.** The first edit after a rewrite waits for the rest of the join, up to about a minute for 500 MB, where parts took seconds.
 
 **Tests.** `TestEditOfAJoiningChunkUsesItsPatch`, `TestEditDoesNotWaitForAStalledJoinWithoutLimit`.
+
+**Reverted later.** The wait made edits 10 to 40 times slower than rewrites while workers were silent; see [edits](../edits-and-silent-holders.md).

@@ -151,9 +151,6 @@ func (t *changeTracker) findStartBlocker(current *changeTask) string {
 		}
 		return migrationReason
 	}
-	if t.awaitsPatchBase(current) {
-		return "waiting for whole copies of the chunk that its patch edits"
-	}
 	if current.hasLostCapacity {
 		// Its retired copies must not make it fit: repairs and drains need their space.
 		if reason := t.explainNoCapacity(change); reason != "" {

@@ -45,8 +45,6 @@ type changeTask struct {
 	waitingReason string
 	// retryAt is the end of its last postponement.
 	retryAt time.Duration
-	// baseDeadline ends its wait for the base of a patch, or is zero.
-	baseDeadline time.Duration
 	// inheritedExtras holds the extra replicas of its additions that replace hot chunks.
 	inheritedExtras map[placement.Version]int
 	// startedUnderLoad is the result of recordCorrectionLoad.
@@ -117,6 +115,8 @@ type changeTracker struct {
 	// correctionLoad sums the bytes that small corrections transfer, and correctedBytes the space that they take.
 	correctionLoad, correctedBytes decayingSum
 	reserve                        diskReserve
+	// reserveSurplus caches getReserveSurplus for the current step, or is nil.
+	reserveSurplus *int64
 	// spareCredit is the bytes that corrections may spend on spares.
 	spareCredit float64
 }

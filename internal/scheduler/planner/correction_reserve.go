@@ -13,8 +13,9 @@ import (
 
 // A correction needs space beside the copies that it replaces, for one retention. If repairs filled every disk,
 // wrong rows would be served until workers joined. So each disk keeps its share of the reserve: the rate of
-// corrections times the retention. Only last copies and changes without net growth may use it.
-// See journal/correction-reserve.md.
+// corrections times the retention. Only last copies and changes without net growth may use it. Under churn,
+// last copies would take all of it, so they leave the corrections' part while other workers have room. See
+// journal/correction-reserve.md.
 
 const (
 	// A change has no net growth if it exceeds what it removes by at most maxGrowthShare, because
@@ -53,7 +54,7 @@ func (r diskReserve) getBytes(candidate *fleet.Node) int64 {
 
 // updateReserve precedes the starts and the downloads of a step.
 func (t *changeTracker) updateReserve() {
-	t.reserve = diskReserve{}
+	t.reserve, t.reserveSurplus = diskReserve{}, nil
 	if !t.State.IsRestoring() {
 		// The limit is what every other change leaves free. The retired copies of corrections are in addition to it.
 		byteCount := min(t.correctedBytes.decayTo(t.Now, t.State.Retention().Seconds()), float64(t.fleet.GetHeadroom(false)))
@@ -107,8 +108,29 @@ func (t *changeTracker) getHeadroom(change placement.Change) int64 {
 // to a published change, whose space is already committed.
 func (t *changeTracker) getDiskReserve(task *task, reason pb.Reason) diskReserve {
 	isExempt := task.change != nil && task.change.canUseReserve || task.version.IsPart() || task.version.HasParts()
-	if isExempt || priority.IsEmergency(reason) {
+	if isExempt || reason == priority.Unavailable || reason == priority.LastCopy && *t.getReserveSurplus() >= 0 {
 		return diskReserve{}
 	}
 	return t.reserve
+}
+
+// getReserveSurplus returns the free whole chunks of the reserve, in bytes, beyond the corrections of one retention.
+// It scans the fleet at most once in a step.
+func (t *changeTracker) getReserveSurplus() *int64 {
+	if t.reserveSurplus == nil {
+		surplus, chunkSize := -int64(t.reserve.capacityShare*float64(t.fleet.Capacity)), max(t.reserve.chunkSize, 1)
+		t.fleet.Usable.Scan(func(item fleet.IndexItem) bool {
+			surplus += min(item.Node.Entry.FreeBytes, t.reserve.getBytes(item.Node)) / chunkSize * chunkSize
+			return true
+		})
+		t.reserveSurplus = &surplus
+	}
+	return t.reserveSurplus
+}
+
+// recordReserveUse follows the assignment of a download of size bytes.
+func (t *changeTracker) recordReserveUse(destination *fleet.Node, size int64) {
+	if t.reserveSurplus != nil && destination.GetFreeBytes() < t.reserve.getBytes(destination) {
+		*t.reserveSurplus -= size
+	}
 }

@@ -80,6 +80,26 @@ func TestLastCopiesUseTheReserve(t *testing.T) {
 	assert.True(t, slices.ContainsFunc(survivors[1:], func(worker placement.Worker) bool { return getFreeBytes(worker) == 0 }))
 }
 
+func TestLastCopiesLeaveTheCorrectionsPartWhileAnotherWorkerHasRoom(t *testing.T) {
+	h, survivors, _ := newOverfullFleet(t)
+	h.SetSetting("grace_window", "1000s")
+	h.runUntilVisible(5, h.Put(h.NewChunk(10, 20, chunkSize)))
+	// It takes the last copies one by one, but has room for all.
+	h.addCurrentWorkers(1, "", 1000*chunkSize, chunkSize/2)
+	h.SetLiveness(survivors[0], placement.Dead)
+	sumFreeBytes := func() (sum int64) {
+		for _, worker := range survivors[1:] {
+			sum += getFreeBytes(worker)
+		}
+		return sum
+	}
+	freeBytes := sumFreeBytes()
+	require.Positive(t, freeBytes)
+	h.runCycles(30)
+	assert.Positive(t, h.assignedCount[pb.Reason_REASON_LAST_COPY])
+	assert.Equal(t, freeBytes, sumFreeBytes())
+}
+
 func TestReserveFollowsTheRateOfCorrectionsAcrossLeaders(t *testing.T) {
 	for _, correctionCount := range []int64{0, 10} {
 		h := newHarness(t)

@@ -146,8 +146,8 @@ func (s *selector) relaxPlacement(r *request) bool {
 		switch {
 		case r.requiredOperator != "":
 			r.requiredOperator = ""
-		case r.reserve != diskReserve{} && r.version.Phase() == catalog.Pending && !r.isExtra:
-			// Its start has left the reserve in the fleet, although not on each disk.
+		case r.reserve != diskReserve{} && !r.isExtra && (r.version.Phase() == catalog.Pending || priority.IsEmergency(r.reason)):
+			// The start of a change has left the reserve in the fleet, although not on each disk.
 			r.reserve = diskReserve{}
 		case len(r.excludedOperators) > 0 && !r.needsOtherOperator && s.canRepeatOperator(r):
 			r.excludedOperators = nil

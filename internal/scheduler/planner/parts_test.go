@@ -344,7 +344,7 @@ func TestJoinReadsTheOriginOnlyDuringAMassRepair(t *testing.T) {
 }
 
 func TestDiskWithoutAReportedRateIsExpectedToBeLikeItsPool(t *testing.T) {
-	for buildRate, expectsParts := range map[int64]bool{50: true, 1000: false} {
+	for buildRate, expectsParts := range map[int64]bool{50: true, 200: true, 1000: false} {
 		h, workers, versions := newPartsHarness(t)
 		for _, worker := range workers[3:] {
 			h.buildRates[worker] = buildRate

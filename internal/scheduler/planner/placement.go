@@ -119,6 +119,7 @@ func (d *dispatcher) assign(task *task, reason pb.Reason, accepted *fleet.Offer,
 		task.unreliableHolder = placement.Worker{}
 	}
 	d.fleet.AssignDownload(version, reason, accepted, source)
+	d.changes.recordReserveUse(destination, version.Size())
 	operation := d.tasks.emit(task, placement.OpAssign, destination.Worker, reason)
 	if source != nil {
 		operation.SourceWorker = source.Worker.ID()

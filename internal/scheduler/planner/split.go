@@ -12,7 +12,7 @@ import (
 )
 
 // This file decides which versions are split. That is asked for each replica of a small change's
-// floor, once its best worker is known. So a patch wins while every replica has one, and a
+// floor, once its best worker is known. So a patch wins while every replica has a fast disk, and a
 // version is also split later, if it loses a worker. See journal/planner-parts.md.
 
 const (
@@ -112,7 +112,7 @@ func (s *splitter) splitIfFaster(task *task, r *request, whole *fleet.Offer) boo
 	backlogBytes := b.backlogBytes + float64(copyCount)*size - task.change.transferShare*float64(task.reservedBytes)
 	onePartSeconds := float64(largestSize) / max(whole.Node.GetRate(), b.rate/float64(b.workerCount))
 	partsSeconds := max(onePartSeconds, backlogBytes/b.rate)
-	wholeSeconds := whole.Wait + s.selector.getPricedDuration(r, whole)
+	wholeSeconds := whole.GetFinishTime()
 	if whole.IsLocal {
 		// To finish a change sooner than its queues of builds, the end of every queue would have to be split.
 		wholeSeconds -= sumOtherBuildSeconds(whole.Node, version, &s.fleet.Model)
@@ -161,10 +161,6 @@ func (s *splitter) splitLateVersions() {
 		if missingCount := task.version.Floor() - len(c.holders) - len(c.drainingHolders); missingCount > 0 && missingCount <= len(entries) {
 			last := entries[missingCount-1]
 			running := fleet.Offer{Node: last.Destination, Duration: last.FinishAt - s.Now.Seconds(), IsLocal: last.IsLocal, TransferSize: last.TransferSize}
-			if last.IsLocal && last.IsExpedited() {
-				// The free cycles of a build count from its assignment.
-				running.Duration += min(s.Now-last.AssignedAt, fleet.FreeBuildCycles*s.Settings.Cycle).Seconds()
-			}
 			s.splitIfFaster(task, &request{version: task.version, reason: task.change.reason}, &running)
 		}
 	}

@@ -21,17 +21,22 @@ func TestBriefAppendIsAssignedToWorkersThatAreBusyWithLargeChunks(t *testing.T) 
 	assert.Equal(t, 3, appended.ReplicaCount())
 }
 
-func TestEditOfAJoiningChunkUsesItsPatch(t *testing.T) {
-	h, _, _ := newPartsHarness(t)
-	h.SetSetting("repair_delay", "20s")
-	change, base := h.putWithParts(0)
-	h.runUntilVisible(20, change)
-	require.True(t, base.HasParts())
-	change, edited := h.putEdit(base)
-	h.runUntilVisible(30, change)
-	builders := listWorkers(base, placement.Retired)
-	require.Len(t, builders, 3)
-	assert.ElementsMatch(t, builders, listWorkers(edited, placement.Listed))
+func TestEditOfAJoiningChunkIsAsFastAsARewrite(t *testing.T) {
+	var cycleCounts []int
+	for _, isEdit := range []bool{false, true} {
+		h, _, _ := newPartsHarness(t)
+		h.SetSetting("repair_delay", "20s")
+		change, base := h.putWithParts(0)
+		h.runUntilVisible(20, change)
+		require.True(t, base.HasParts())
+		if isEdit {
+			change = h.putEdits([]placement.Version{base}, partCount)
+		} else {
+			change, _ = h.putWithParts(0)
+		}
+		cycleCounts = append(cycleCounts, h.runUntilVisible(30, change))
+	}
+	assert.LessOrEqual(t, cycleCounts[1], cycleCounts[0])
 }
 
 func TestEditDoesNotWaitForAStalledJoinWithoutLimit(t *testing.T) {
