@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	dialSilenceTimeouts = 2
 	// detourStagger is the head start of the worker's own paths in a detour.
 	detourStagger = 250 * time.Millisecond
+	// maxDetourDoublings limits the pause between two detours to four heartbeat intervals.
+	maxDetourDoublings = 3
 	// connectStallTimeout exceeds the round trip of any link that is worth using.
 	connectStallTimeout = time.Second
 )
@@ -111,23 +114,23 @@ func (r *Router) dialDetour(ctx context.Context, target workerclient.Target, wor
 }
 
 // dialForwarders pauses after a failure, because the reads of an outage would repeat it many times a second.
+// The pause grows while the schedulers cannot reach the worker either.
 func (r *Router) dialForwarders(ctx context.Context, target workerclient.Target, worker *Worker) (*workerclient.Connection, error) {
-	if _, isPaused := r.failedDetours.Load(target.Name); isPaused {
-		return nil, workerdial.ErrNoPath
+	policy := workerdial.BackoffPolicy{InitialDelay: r.selector.Snapshot().Settings().HeartbeatInterval / 2}
+	if worker.Liveness != pb.Liveness_LIVENESS_ALIVE {
+		policy.MaxDoublings = maxDetourDoublings
 	}
-	plain, err := r.dialer.Dial(ctx, workerdial.Target{Name: target.Name, Forwarders: r.listForwarders(worker)})
+	plain, err := r.detours.Dial(ctx, target.Name, policy, func() (net.Conn, error) {
+		return r.dialer.Dial(ctx, workerdial.Target{Name: target.Name, Forwarders: r.listForwarders(worker)})
+	})
+	if err != nil {
+		return nil, err
+	}
+	connection, err := workerclient.Handshake(ctx, plain, target, r.credentials.QueryTLS(target.Name))
 	if err == nil {
-		connection, err := workerclient.Handshake(ctx, plain, target, r.credentials.QueryTLS(target.Name))
-		if err == nil {
-			connection.IsForwarded = true
-		}
-		return connection, err
+		connection.IsForwarded = true
 	}
-	if !errors.Is(ctx.Err(), context.Canceled) {
-		r.failedDetours.Store(target.Name, true)
-		time.AfterFunc(r.selector.Snapshot().Settings().HeartbeatInterval/2, func() { r.failedDetours.Delete(target.Name) })
-	}
-	return nil, err
+	return connection, err
 }
 
 // listForwarders ends with the schedulers, which forward only to alive workers.

@@ -96,8 +96,8 @@ type Router struct {
 	// relays is the last list in a heartbeat, or nil.
 	relays      atomic.Pointer[pb.RelayList]
 	relayServer atomic.Pointer[relay.Server]
-	// failedDetours holds the names of the workers that no forwarder has just reached.
-	failedDetours sync.Map
+	// detours has the dials through forwarders.
+	detours workerdial.Backoff
 	// pathChecks maps a worker's name to its *pathCheck. stalledPaths holds the names whose own paths have failed one.
 	pathChecks, stalledPaths sync.Map
 	// joinWatches holds the versions whose incomplete whole copies get test reads.

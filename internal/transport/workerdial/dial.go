@@ -25,6 +25,12 @@ const stagger = 250 * time.Millisecond
 // forwardedLinkTimeout leaves a read the time for another detour within its attempt timeout.
 const forwardedLinkTimeout = 8 * time.Second
 
+// forwardedDialTimeout allows for one lost packet. Other callers wait for that dial.
+const forwardedDialTimeout = 3 * time.Second
+
+// forwardedBackoff is short, because each caller has a backoff of its own.
+var forwardedBackoff = BackoffPolicy{InitialDelay: 100 * time.Millisecond, MaxDoublings: 3}
+
 // ErrNoPath means that a target has neither an address nor a relay.
 var ErrNoPath = errors.New("it has no address that other nodes can dial")
 
@@ -53,6 +59,9 @@ type Dialer struct {
 	// Local, if not nil, is this process's own relay, at LocalAddress.
 	Local        *relay.Server
 	LocalAddress string
+
+	// forwarded has the dials of DialForCaller.
+	forwarded Backoff
 }
 
 type path func(ctx context.Context) (net.Conn, error)
@@ -79,7 +88,11 @@ func (d *Dialer) Dial(ctx context.Context, target Target) (net.Conn, error) {
 // DialForCaller is Dial for a forwarder. The connection ends once its link has been silent for
 // forwardedLinkTimeout, because the caller sees only its own link to the forwarder.
 func (d *Dialer) DialForCaller(ctx context.Context, target Target) (net.Conn, error) {
-	connection, err := d.Dial(ctx, target)
+	connection, err := d.forwarded.Dial(ctx, target.Name, forwardedBackoff, func() (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, forwardedDialTimeout)
+		defer cancel()
+		return d.Dial(ctx, target)
+	})
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
 		// It fails only on a closed socket, which the first read reports.
 		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: forwardedLinkTimeout / 2, Interval: time.Second})
