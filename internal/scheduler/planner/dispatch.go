@@ -76,13 +76,21 @@ func (d *dispatcher) isSpaceReserved(version placement.Version) bool {
 	return d.fleet.Operators.TotalFree-d.fleet.GetCharge(version) < d.Step.FirstCopyBytes+fragmentedBytes
 }
 
+// canServeQueue lets emergencies leave an eighth of the step to the small changes that wait.
+func (d *dispatcher) canServeQueue(reason pb.Reason) bool {
+	if priority.IsEmergency(reason) && len(d.queues.byReason[priority.SmallChange].demands) > 0 {
+		return d.VisitsLeft > maxVisitsPerStep/8 && d.Step.HasMargin(planning.EmergencyMargin)
+	}
+	return d.CanContinue()
+}
+
 func (d *dispatcher) serveQueue(reason pb.Reason) {
 	queue := &d.queues.byReason[reason]
 	var total, resumed blockedWork
 	byDataset := map[placement.Dataset]blockedWork{}
 	// The demands that stay are collected at the start of the queue.
 	index, keptCount, blockedDatasetCount, resumeIndex := 0, 0, 0, queue.resumeIndex
-	for index < len(queue.demands) && d.CanContinue() {
+	for index < len(queue.demands) && d.canServeQueue(reason) {
 		entry, visitsBefore := queue.demands[index], d.VisitsLeft
 		isQueueBlocked := blockedDatasetCount == len(queue.counts) || total.exceedsLimit(maxBlockedDatasets)
 		if isQueueBlocked && resumed.exceedsLimit(1) {

@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -77,4 +78,27 @@ func TestNewLeaderCountsTheChunksBelowTheirFloorInOneStep(t *testing.T) {
 	assert.False(t, h.planner.IsCounting())
 	belowFloorCount, _ := h.planner.CountEndangered()
 	assert.EqualValues(t, chunkCount, belowFloorCount)
+}
+
+func TestConfirmationsOfAMassRepairDelayNoChange(t *testing.T) {
+	const chunkCount = 4500
+	h := newHarness(t)
+	workers := h.addCurrentWorkers(4, "", 2*chunkCount*chunkSize, chunkSize)
+	versions := h.importChunks(chunkCount, workers[:3])
+	h.SetLiveness(workers[0], placement.Dead)
+	var assignments []*pb.Operation
+	for _, version := range versions {
+		assignments = append(assignments, h.NewOperation(placement.OpAssign, version, workers[3]))
+	}
+	h.RunCycle(assignments...)
+	h.runCycles(2)
+	appended := h.Put(h.newChunks(chunkCount, 1)...).Adds()[0]
+	step := h.newStep()
+	step.Now += time.Second
+	for _, version := range versions[10:] {
+		step.Add(h.NewOperation(placement.OpRecordComplete, version, workers[3]))
+	}
+	h.planner.Plan(step)
+	h.applyStep(step)
+	assert.Equal(t, 3, appended.ReplicaCount())
 }

@@ -389,7 +389,7 @@ func (v *reviewer) reviewVersions() {
 		// Chunks without a reachable copy are likely among them.
 		sweepCount = maxReviewsPerStep
 	}
-	for checksLeft := sweepCount * settledChecksPerReview; checksLeft > 0 && !v.Step.IsFull(); {
+	for checksLeft := sweepCount * settledChecksPerReview; checksLeft > 0 && v.Step.HasMargin(planning.ReviewMargin); {
 		switch version := v.tasks.sweep.popVersion(); {
 		case version.IsZero():
 			return
@@ -408,12 +408,12 @@ func (v *reviewer) reviewDirtyTasks() {
 	q := &v.tasks.dirty
 	urgentCount := min(len(q.urgent), max(maxReviewsPerStep/2, maxReviewsPerStep-len(q.other)))
 	otherCount := min(len(q.other), maxReviewsPerStep-urgentCount)
-	v.reviewFirstTasks(&q.urgent, urgentCount)
-	v.reviewFirstTasks(&q.other, otherCount)
+	v.reviewFirstTasks(&q.urgent, urgentCount, 0)
+	v.reviewFirstTasks(&q.other, otherCount, planning.ReviewMargin)
 }
 
-func (v *reviewer) reviewFirstTasks(queue *[]*task, count int) {
-	for ; count > 0 && !v.Step.IsFull(); count-- {
+func (v *reviewer) reviewFirstTasks(queue *[]*task, count, operationMargin int) {
+	for ; count > 0 && v.Step.HasMargin(operationMargin); count-- {
 		task := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
 		if task.isDirty {

@@ -56,3 +56,13 @@ func (s *Step) IsFull() bool { return s.getSize() >= maxOperations }
 
 // IsHalfFull is like IsFull, for the operations that precede the planner's.
 func (s *Step) IsHalfFull() bool { return s.getSize() >= maxOperations/2 }
+
+// Small changes follow the reviews and the emergencies of a step. After a failover or a mass failure, those
+// would fill many steps, so they stop this many operations before the limit.
+const (
+	ReviewMargin    = maxOperations / 4
+	EmergencyMargin = maxOperations / 8
+)
+
+// HasMargin reports whether over operationCount further operations fit.
+func (s *Step) HasMargin(operationCount int) bool { return s.getSize()+operationCount < maxOperations }
