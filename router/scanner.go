@@ -187,13 +187,12 @@ func (c *chunkScan) acceptResult(finished *scanAttempt) (answer scan.IndexAnswer
 	if finished.outcome == gatewaycore.Succeeded {
 		answer, err = c.checkAnswer(finished)
 	}
-	switch cause := ErrUnavailable; finished.outcome {
+	switch finished.outcome {
 	case gatewaycore.Succeeded:
 	case gatewaycore.Overloaded:
-		cause = ErrOverloaded
-		fallthrough
+		c.failures[finished.worker.Name] = failure{ErrOverloaded, finished.detail}
 	default:
-		c.failures[finished.worker.Name] = failure{cause, finished.detail}
+		c.failures[finished.worker.Name] = failure{ErrUnavailable, finished.detail}
 	}
 	if finished.outcome == gatewaycore.InvalidProof {
 		router.logInvalidProof(finished.worker, c.chunk, errors.New(finished.detail))
@@ -206,6 +205,12 @@ func (c *chunkScan) acceptResult(finished *scanAttempt) (answer scan.IndexAnswer
 	c.read.Complete(router.getTime())
 	if answer.Plan == nil {
 		return answer, true, err
+	}
+	for _, other := range c.attempts {
+		if _, hasFailed := c.failures[other.worker.Name]; hasFailed && other.worker.ID != finished.worker.ID {
+			// Only test reads can tell a worker that never scans from one that has a reason.
+			router.selector.RecordUnansweredRead(other.worker.ID, c.chunk.Version)
+		}
 	}
 	router.served.addBytes(finished.worker, int64(len(finished.encoded)))
 	if !c.query.tryStartAnswer() {

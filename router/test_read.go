@@ -31,8 +31,7 @@ func (r *Router) runTestRead(ctx context.Context, test gatewaycore.TestRead) gat
 	ctx, cancel := context.WithTimeout(ctx, test.Timeout)
 	defer cancel()
 	isInsideShare := !r.pool.IsInUse(getTarget(test.Worker, true)) && !r.pool.IsInUse(getTarget(test.Worker, false))
-	request, newVerifier := drawTestRequest(test)
-	a := &attempt{worker: test.Worker, proof: request, isShort: true}
+	a, checkBody := r.drawTestAttempt(test)
 	if hasFinished := a.runExchange(ctx, r.pool); !hasFinished {
 		return gatewaycore.TestFailed
 	}
@@ -44,11 +43,30 @@ func (r *Router) runTestRead(ctx context.Context, test gatewaycore.TestRead) gat
 		return gatewaycore.TestFailed
 	}
 	a.connection.AbortOnCancel(ctx)
-	_, err := io.Copy(io.Discard, newVerifier(http.MaxBytesReader(nil, io.NopCloser(a.connection), maxTestReadBytes)))
-	if _, isCut := errors.AsType[*http.MaxBytesError](err); err != nil && !isCut {
+	switch err := checkBody(a.connection); {
+	case errors.Is(err, ErrOverloaded) && !isInsideShare:
+		return gatewaycore.TestNotMade
+	case err != nil:
 		return gatewaycore.TestFailed
 	}
 	return gatewaycore.TestPassed
+}
+
+// drawTestAttempt makes every second test of an indexed dataset a scan.
+func (r *Router) drawTestAttempt(test gatewaycore.TestRead) (a *attempt, checkBody func(io.Reader) error) {
+	if rand.IntN(2) == 0 {
+		if a, checkBody = r.drawTestScan(test); a != nil {
+			return a, checkBody
+		}
+	}
+	request, newVerifier := drawTestRequest(test)
+	return &attempt{worker: test.Worker, proof: request, isShort: true}, func(body io.Reader) error {
+		_, err := io.Copy(io.Discard, newVerifier(http.MaxBytesReader(nil, io.NopCloser(body), maxTestReadBytes)))
+		if _, isCut := errors.AsType[*http.MaxBytesError](err); isCut {
+			return nil
+		}
+		return err
+	}
 }
 
 // drawTestRequest selects a random byte or, in every second read of JSON Lines, a random key. Clients' queries send the same requests.

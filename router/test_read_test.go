@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
 
@@ -33,6 +35,22 @@ func TestIdleRouterReportsOnlyTheWorkerThatFailsTestReads(t *testing.T) {
 			}, waitTimeout, pollInterval)
 		})
 	}
+}
+
+func TestIdleRouterReportsOnlyTheWorkerThatFailsTestScans(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "100ms", "repair_delay": "1s"}, router.Config{})
+	r.cluster.DeclareIndexes(&pb.TableIndexes{Table: "logs", Fields: []string{"address"}})
+	r.cluster.PutObject(0, 1<<40, format.Zip, r.cluster.PackIndexedTables(map[string]string{"logs.jsonl": `{"key":1,"address":"a"}`}))
+	r.setWorkerFaults(fakecluster.Fault{AlterScan: func(*pb.ScanRequest, func(*pb.ScanRequest) *pb.ScanAnswer) *pb.ScanAnswer {
+		return &pb.ScanAnswer{Outcome: pb.ScanOutcome_SCAN_OUTCOME_PAGES}
+	}})
+	r.cluster.RequestsTestReads.Store(true)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		failures := r.cluster.LastReport.Load().GetFailedTestReads()
+		require.Len(t, failures, 1)
+		assert.EqualValues(t, 1, failures[0].Worker)
+		assert.Positive(t, r.cluster.Workers[1].ScanRequestCount.Load())
+	}, waitTimeout, pollInterval)
 }
 
 func TestLongRowPassesATestRead(t *testing.T) {

@@ -27,6 +27,28 @@ var zstdDecoders = sync.Pool{New: func() any {
 	return decoder
 }}
 
+// zstdStreams are like zstdDecoders. A stream allocates the window that its data demands.
+var zstdStreams = sync.Pool{New: func() any {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(8<<20)) // The options are valid.
+	return decoder
+}}
+
+// DecompressPrefix fills buffer with the start of a page, given the start of its data. It reports whether that
+// has succeeded, which needs a codec that can stop early.
+func DecompressPrefix(buffer, data []byte, codec parquet.CompressionCodec) bool {
+	if codec != parquet.Zstd {
+		return codec == parquet.Uncompressed && copy(buffer, data) == len(buffer)
+	}
+	decoder := zstdStreams.Get().(*zstd.Decoder)
+	defer zstdStreams.Put(decoder)
+	defer decoder.Reset(nil) //nolint:errcheck // It only releases data.
+	err := decoder.Reset(bytes.NewReader(data))
+	if err == nil {
+		_, err = io.ReadFull(decoder, buffer)
+	}
+	return err == nil
+}
+
 // DecompressPage returns a prefix of buffer, and fails for a page that exceeds it. It may overwrite
 // the capacity of buffer. The library exports only unlimited decoders.
 func DecompressPage(buffer, data []byte, codec parquet.CompressionCodec) (page []byte, err error) {

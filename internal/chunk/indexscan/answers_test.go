@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -176,6 +177,31 @@ func TestPagesAreChosenWhereTheyAreCheaper(t *testing.T) {
 	_, err := comparePaths(t, parseCase(t, "address:popular", "key"), chunk)
 	require.NoError(t, err)
 	assert.Equal(t, []int64{1, 0}, []int64{chunk.pagesCount.Load(), chunk.pieceCount.Load()})
+}
+
+func TestRowsAreFoundBehindLargePagesOfAList(t *testing.T) {
+	t.Parallel()
+	type listRow struct {
+		Key    int64    `parquet:"key"`
+		Topics []string `parquet:"topics,list"`
+	}
+	rows := make([]listRow, 20_000)
+	for number := range rows {
+		rows[number].Key = int64(number / 10)
+		for element := range number % 4 {
+			rows[number].Topics = append(rows[number].Topics, fmt.Sprintf("%064d", 4*(number%4999)+element))
+		}
+	}
+	for _, version := range []int{1, 2} {
+		for _, codec := range []compress.Codec{&parquet.Zstd, &parquet.Snappy, &parquet.Uncompressed} {
+			content := formattest.EncodeParquet(t, rows, parquet.DataPageVersion(version), parquet.Compression(codec),
+				parquet.PageBufferSize(300<<10), parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain))
+			chunk := newChunk(t, content, "topics[1]")
+			answer, err := comparePaths(t, parseCase(t, fmt.Sprintf("topics[1]:%064d,%064d", 4*3+1, 4*4998+1), ""), chunk)
+			require.NoError(t, err)
+			assert.Equal(t, []int64{5, 1}, []int64{int64(strings.Count(answer, "\n")), chunk.rowsCount.Load()})
+		}
+	}
 }
 
 func TestIndexIsNoTableAndMustBelongToItsBytes(t *testing.T) {

@@ -25,6 +25,8 @@ type cursor struct {
 	dictionary      values
 	dictionaryBytes []byte
 	hasDictionary   bool
+	// unreadDictionary is that of a local file, until a page uses it.
+	unreadDictionary *storedPage
 
 	// The current page has entryCount entries. position entries and valueIndex values have been passed.
 	entryCount, position, valueIndex int
@@ -210,6 +212,7 @@ func (c *cursor) loadPage(row int64) error {
 		column.dictionaryHeaderSize = dataOffset - c.offset
 	}
 	c.offset = dataOffset + int64(header.CompressedPageSize)
+	page := &storedPage{header, dataOffset}
 	encoding, count := format.GetPageEncoding(&header)
 	switch {
 	case header.Type == parquet.IndexPage:
@@ -217,6 +220,10 @@ func (c *cursor) loadPage(row int64) error {
 	case count < 0:
 		return column.newDefect("a page has %d values", count)
 	case header.Type == parquet.DictionaryPage && header.DictionaryPageHeader.Valid && !c.hasDictionary:
+		if c.hasDictionary = true; column.job.scan.isLocal {
+			c.unreadDictionary = page
+			return nil
+		}
 	case header.Type == parquet.DataPage && header.DataPageHeader.Valid, header.Type == parquet.DataPageV2 && header.DataPageHeaderV2.Valid:
 		if indexedRows.end > 0 && int64(count) != indexedRows.end-indexedRows.start {
 			return column.newDefect("a page has %d rows, and its offset index states %d", count, indexedRows.end-indexedRows.start)
@@ -225,22 +232,39 @@ func (c *cursor) loadPage(row int64) error {
 			c.nextRow += int64(count)
 			return nil
 		}
+		if column.repetitionLevel > 0 {
+			if isSkipped, err := c.skipListPage(page, int(count), row); isSkipped || err != nil {
+				return err
+			}
+		}
+		if dictionary := c.unreadDictionary; dictionary != nil && isDictionaryEncoding(encoding) {
+			c.unreadDictionary = nil
+			if err := c.decodePage(dictionary); err != nil {
+				return err
+			}
+		}
 	default:
 		return column.newDefect("a page of type %d is unexpected", header.Type)
 	}
-	data, err := column.readAt(dataOffset, int64(header.CompressedPageSize))
+	return c.decodePage(page)
+}
+
+func (c *cursor) decodePage(page *storedPage) error {
+	column, header := c.column, &page.header
+	encoding, count := format.GetPageEncoding(header)
+	data, err := column.readAt(page.dataOffset, int64(header.CompressedPageSize))
 	if err != nil {
 		return err
 	}
 	defer column.releaseWindow(c.offset)
 	data = data[:header.CompressedPageSize]
-	if err := format.CheckPageChecksum(&header, func() uint32 { return crc32.ChecksumIEEE(data) }); err != nil {
+	if err := format.CheckPageChecksum(header, func() uint32 { return crc32.ChecksumIEEE(data) }); err != nil {
 		return column.newDefect("%v", err)
 	}
 	if header.Type == parquet.DictionaryPage {
-		return column.convertDecodingError(c.decodeDictionary(&header, data, encoding, int(count)))
+		return column.convertDecodingError(c.decodeDictionary(header, data, encoding, int(count)))
 	}
-	return column.convertDecodingError(c.decodeDataPage(&header, data, encoding, int(count)))
+	return column.convertDecodingError(c.decodeDataPage(header, data, encoding, int(count)))
 }
 
 // decompress sets *buffer to size bytes.
@@ -262,7 +286,6 @@ func (c *cursor) decodeDictionary(header *parquet.PageHeader, data []byte, encod
 	if isDictionaryEncoding(encoding) {
 		encoding = parquet.Plain
 	}
-	c.hasDictionary = true
 	return c.dictionary.decode(c.column.job, c.column.valueType, encoding, c.dictionaryBytes, count)
 }
 

@@ -43,9 +43,6 @@ type Request struct {
 	Targets []*pb.ScanTarget
 }
 
-// ProofRequest is a Request of the kind BytesProof or RowsProof.
-type ProofRequest = Request
-
 // route describes the URL of a RequestKind.
 type route struct {
 	// path follows that of the version, unless hasNoVersion.
