@@ -152,13 +152,13 @@ func TestWrongObjectStaysInvisibleWithoutAReadByTheSchedulers(t *testing.T) {
 			t.Run(file.name+"/"+test.name, func(t *testing.T) {
 				c := startPathCluster(t, "parts", nil, nil)
 				c.publishSmallBase("events")
-				expected := c.listChunks()
+				expected := c.listChunks()[0].Version
 				chunk := describeAsValid(t, file, c.originURL+"/object", pathPartSize)
 				c.writeFile("objects/object", string(test.edit(chunk, []byte(file.content))))
 				parts.UpdateDigest(chunk)
 				c.writeRecord(chunk)
 				assert.Contains(t, c.runFailingCommand(correctionCommand, file.name), test.expected)
-				assert.Equal(t, expected, c.listChunks())
+				assert.Equal(t, expected, c.listChunks()[0].Version)
 			})
 		}
 	}

@@ -50,3 +50,11 @@ func (t *Timeline) GetAgeAbove(number uint64, now time.Duration) time.Duration {
 	}
 	return now - t.points[index].time
 }
+
+// ComputeBackoff doubles initial failureCount times, up to limit.
+func ComputeBackoff(initial, limit time.Duration, failureCount int) time.Duration {
+	if initial > limit>>failureCount {
+		return limit
+	}
+	return initial << failureCount
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -17,11 +18,17 @@ import (
 
 // This file holds the publisher's claims about parts, and the leader's share of their checks. verifier.go has the holders'.
 
-// FormatClaims returns the part's SHA-256 state, followed by /OFFSET,SIZE,START,END,ROWS for each row span.
+// maxTableNameLength bounds what a description adds to the log. CheckRowSpans compares the names.
+const maxTableNameLength = 64
+
+// FormatClaims returns the part's SHA-256 state, followed by /OFFSET,SIZE,START,END,ROWS[,TABLE] for each row span.
 func FormatClaims(part *pb.ChunkPart) string {
 	text := []byte(part.GetSha256State())
 	for _, span := range part.GetRowSpans() {
 		text = fmt.Appendf(text, "/%d,%d,%d,%d,%d", span.GetOffset(), span.GetSize(), span.GetKeys().GetStart(), span.GetKeys().GetEnd(), span.GetRowCount())
+		if span.GetTable() != "" {
+			text = fmt.Appendf(text, ",%s", span.GetTable())
+		}
 	}
 	return string(text)
 }
@@ -32,9 +39,17 @@ func ParseClaims(part *pb.ChunkPart, text string) error {
 	part.Sha256State = fields[0]
 	for _, field := range fields[1:] {
 		span := &pb.RowSpan{Keys: &pb.KeyRange{}}
-		if _, err := fmt.Sscanf(field, "%d,%d,%d,%d,%d\n", &span.Offset, &span.Size, &span.Keys.Start, &span.Keys.End, &span.RowCount); err != nil {
-			return fmt.Errorf("invalid row span %.100q: expected OFFSET,SIZE,START,END,ROWS", field)
+		numbers := []*int64{&span.Offset, &span.Size, &span.Keys.Start, &span.Keys.End, &span.RowCount}
+		rest := field
+		for _, number := range numbers {
+			var digits string
+			var err error
+			digits, rest, _ = strings.Cut(rest, ",")
+			if *number, err = strconv.ParseInt(digits, 10, 64); err != nil {
+				return fmt.Errorf("invalid row span %.100q: expected OFFSET,SIZE,START,END,ROWS[,TABLE]", field)
+			}
 		}
+		span.Table = rest
 		part.RowSpans = append(part.RowSpans, span)
 	}
 	return nil
@@ -98,6 +113,9 @@ func validateSpansOfPart(part *pb.ChunkPart, offset int64) error {
 		if !isInside || span.GetKeys().GetStart() >= span.GetKeys().GetEnd() || span.GetRowCount() < 0 || span.GetRowCount() > span.GetSize() {
 			return fmt.Errorf("the row span at offset %d is empty, has an invalid row count, or exceeds the bytes %d:%d", span.GetOffset(), offset, end)
 		}
+		if len(span.GetTable()) > maxTableNameLength {
+			return fmt.Errorf("the table of a row span has a name of over %d bytes", maxTableNameLength)
+		}
 		if keys := part.GetKeys(); keys != nil && (span.GetSize() != part.GetSize() || !proto.Equal(span.GetKeys(), keys)) {
 			return errors.New("a part of JSON Lines must have one row span, with its own bytes and keys")
 		}
@@ -124,7 +142,8 @@ func CheckRowSpans(chunk *pb.ChunkSpec, spans []*pb.RowSpan, object io.ReaderAt)
 	for _, table := range selectJSONTables(tables) {
 		nextKey := chunk.GetStart()
 		for offset, end := table.Offset, table.Offset+table.Size; offset < end; spans = spans[1:] {
-			if len(spans) == 0 || spans[0].GetOffset() != offset || spans[0].GetSize() > end-offset || spans[0].GetKeys().GetStart() != nextKey {
+			if len(spans) == 0 || spans[0].GetTable() != table.Name || spans[0].GetOffset() != offset ||
+				spans[0].GetSize() > end-offset || spans[0].GetKeys().GetStart() != nextKey {
 				return fmt.Errorf("%w: no row span of its parts starts at offset %d and key %d", format.ErrOtherTables, offset, nextKey)
 			}
 			offset, nextKey = offset+spans[0].GetSize(), spans[0].GetKeys().GetEnd()

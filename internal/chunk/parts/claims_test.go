@@ -21,14 +21,14 @@ import (
 )
 
 // verifyParts makes the checks of the leader and of each holder.
-func verifyParts(chunk *pb.ChunkSpec, data []byte) error {
+func verifyParts(chunk *pb.ChunkSpec, data []byte, keyField string) error {
 	if err := Validate(chunk); err != nil {
 		return err
 	}
 	var offset int64
 	var spans []*pb.RowSpan
 	for index, claims := range ListClaims(chunk) {
-		order := &pb.DownloadOrder{Chunk: ToSpec(chunk, index), PartOffset: offset, ObjectSize: chunk.Size, PartClaims: claims}
+		order := &pb.DownloadOrder{Chunk: ToSpec(chunk, index), PartOffset: offset, ObjectSize: chunk.Size, PartClaims: claims, KeyField: keyField}
 		content, verifier := data[offset:offset+order.Chunk.Size], NewVerifier(order)
 		_, _ = verifier.Write(content)
 		rowIndex, err := rows.Validate(bytes.NewReader(content), order.Chunk, "")
@@ -58,7 +58,7 @@ func TestHoldersConfirmTheTablesOfAnyZIPFile(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, chunk.Tables, len(files))
 		require.Len(t, ListClaims(chunk), len(chunk.Parts))
-		require.NoError(t, verifyParts(chunk, data))
+		require.NoError(t, verifyParts(chunk, data, ""))
 		for _, part := range chunk.Parts {
 			parsed := &pb.ChunkPart{Size: part.Size, Sha256: part.Sha256, Root: part.Root}
 			require.NoError(t, ParseClaims(parsed, FormatClaims(part)))
@@ -89,7 +89,7 @@ func TestEveryFalseClaimIsDetected(t *testing.T) {
 			edited := proto.CloneOf(valid)
 			test.edit(edited)
 			UpdateDigest(edited)
-			assert.Regexp(t, test.expected, verifyParts(edited, data), name)
+			assert.Regexp(t, test.expected, verifyParts(edited, data, ""), name)
 		}
 		valid.Parts[1].RowSpans[0].RowCount++
 		assert.ErrorContains(t, Validate(valid), "parts_digest")
@@ -108,4 +108,18 @@ func TestSpanMustConsistOfWholeLines(t *testing.T) {
 		_, _ = verifier.Write([]byte(line))
 		assert.ErrorContains(t, verifier.Finish(strings.NewReader(line), nil), expected)
 	}
+}
+
+func TestSpanIsValidatedWithTheKeyFieldOfItsTable(t *testing.T) {
+	lines := string(buildRows(100))
+	data := packTables(t, map[string]string{"Blocks.jsonl": strings.ReplaceAll(lines, `"key"`, `"number"`), "logs.jsonl": lines})
+	object := newObject(data, 5000)
+	object.KeyField = "key,Blocks=number"
+	chunk, _, err := Describe(t.Context(), object)
+	require.NoError(t, err)
+	assert.Len(t, chunk.Parts, GetCount(chunk.Size, 5000))
+	require.NoError(t, verifyParts(chunk, data, object.KeyField))
+	chunk.Parts[1].RowSpans[0].Table = "logs"
+	UpdateDigest(chunk)
+	assert.ErrorIs(t, verifyParts(chunk, data, object.KeyField), ErrFalseClaim)
 }

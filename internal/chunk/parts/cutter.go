@@ -154,7 +154,7 @@ func (c *cutter) consumeLine(data []byte) []byte {
 		}
 		return text
 	}
-	key, isRow := rows.ReadKey(c.line, c.keyField)
+	key, isRow := rows.ReadKey(c.line, c.tables[0].GetKeyField(c.keyField))
 	switch {
 	case !c.isAtLineStart:
 		c.isAtLineStart = true
@@ -172,7 +172,8 @@ func (c *cutter) consumeLine(data []byte) []byte {
 
 func (c *cutter) finishSpan(endKey int64) {
 	c.part.RowSpans = append(c.part.RowSpans, &pb.RowSpan{
-		Offset: c.offset - c.spanSize, Size: c.spanSize, Keys: &pb.KeyRange{Start: c.firstKey, End: endKey}, RowCount: c.spanRows.RowCount,
+		Offset: c.offset - c.spanSize, Size: c.spanSize, Keys: &pb.KeyRange{Start: c.firstKey, End: endKey},
+		RowCount: c.spanRows.RowCount, Table: c.tables[0].Name,
 	})
 	c.spanSize, c.firstKey, c.spanRows, c.isAtLineStart, c.lastKey = 0, endKey, format.LineCounter{}, false, nil
 }

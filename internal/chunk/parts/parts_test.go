@@ -55,7 +55,7 @@ func TestEachPartIsAValidChunk(t *testing.T) {
 			return
 		}
 		require.NoError(t, Validate(chunk))
-		require.NoError(t, verifyParts(chunk, data))
+		require.NoError(t, verifyParts(chunk, data, ""))
 		fragmented, err := newCutter(chunk, bytes.NewReader(data), "", GetCount(chunk.Size, partSize))
 		require.NoError(t, err)
 		for fragment := range slices.Chunk(data, rapid.IntRange(1, 100).Draw(t, "fragment size")) {

@@ -69,7 +69,8 @@ func (v *Verifier) findDefectInSpan(span *pb.RowSpan, lines *io.SectionReader, i
 	keys, chunkKeys := span.GetKeys(), v.order.GetPartClaims().GetChunkKeys()
 	if index == nil {
 		chunk := &pb.ChunkSpec{Start: keys.GetStart(), End: keys.GetEnd(), Size: span.GetSize(), Format: format.JSONLines}
-		if index, err = rows.Validate(lines, chunk, v.order.GetKeyField()); format.IsInvalid(err) {
+		keyField := format.Table{Name: span.GetTable()}.GetKeyField(v.order.GetKeyField())
+		if index, err = rows.Validate(lines, chunk, keyField); format.IsInvalid(err) {
 			return err, nil
 		} else if err != nil {
 			return nil, err

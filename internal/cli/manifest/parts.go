@@ -53,7 +53,7 @@ func (r record) addParts(chunk *pb.ChunkSpec) error {
 		}
 		chunk.Parts = append(chunk.Parts, part)
 	}
-	claims := strings.Fields(strings.ToLower(r[partClaimsField]))
+	claims := strings.Fields(r[partClaimsField])
 	if len(claims) > 0 && len(claims) != len(chunk.Parts) {
 		return fmt.Errorf("part_claims has %d elements, expected %d", len(claims), len(chunk.Parts))
 	}

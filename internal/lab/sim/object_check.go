@@ -4,7 +4,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -17,7 +17,7 @@ const (
 	objectPieceSize = 4 << 20
 )
 
-func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
+func (p *schedulerProcess) CheckObject(check objectcore.Check) {
 	s := p.s
 	result := &pb.ObjectReport{Version: check.Version, State: catalog.ObjectUnchecked}
 	delay := s.drawRoundTrip(p.site, scenario.OriginSite) + s.scenario.OriginFirstByte
@@ -60,7 +60,7 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 }
 
 // isAttested reports whether one request for the origin's checksum replaces the hashing of an object.
-func (s *simulation) isAttested(check schedulercore.ObjectCheck) bool {
+func (s *simulation) isAttested(check objectcore.Check) bool {
 	switch s.scenario.OriginChecksums {
 	case scenario.ChecksumsSHA256:
 		return check.Spec.OriginChecksum != 0 || check.AcceptsOriginSHA256
@@ -71,7 +71,7 @@ func (s *simulation) isAttested(check schedulercore.ObjectCheck) bool {
 }
 
 // listCountedChunks returns the chunks whose rows the guard against shrinking compares.
-func listCountedChunks(tables *schedulercore.TableCheck) (chunks []*pb.ChunkSpec) {
+func listCountedChunks(tables *objectcore.TableCheck) (chunks []*pb.ChunkSpec) {
 	for _, reference := range tables.RemovedChunks {
 		chunks = append(chunks, reference.Spec)
 	}

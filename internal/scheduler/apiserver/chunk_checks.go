@@ -16,7 +16,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcheck"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -45,7 +45,7 @@ func (s *apiService) CheckChunks(ctx context.Context, request *pb.CheckChunksReq
 	if err := s.validateChunkCheck(ctx, request); err != nil {
 		return nil, err
 	}
-	checks, err := driver.ReadAsLeader(s.driver, func(view driver.View) ([]schedulercore.ObjectCheck, error) {
+	checks, err := driver.ReadAsLeader(s.driver, func(view driver.View) ([]objectcore.Check, error) {
 		dataset, err := view.Catalog().RequireDataset(request.GetDataset())
 		if err != nil {
 			return nil, err
@@ -77,7 +77,7 @@ func (s *apiService) CheckChunks(ctx context.Context, request *pb.CheckChunksReq
 }
 
 // runChunkChecks returns the results by the index of the check. description is nil unless it replaces the object.
-func (s *apiService) runChunkChecks(ctx context.Context, checks []schedulercore.ObjectCheck, description *pb.TableDescription) (schemaHashes []uint64, failures []error) {
+func (s *apiService) runChunkChecks(ctx context.Context, checks []objectcore.Check, description *pb.TableDescription) (schemaHashes []uint64, failures []error) {
 	schemaHashes, failures = make([]uint64, len(checks)), make([]error, len(checks))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentChunkChecks)
@@ -102,13 +102,13 @@ func (s *apiService) runChunkChecks(ctx context.Context, checks []schedulercore.
 
 // planMutualSchemaChecks compares each addition that replaces nothing with its predecessor in the request, as its
 // submission would. It returns the checks of those that differ, up to the first one without another reference.
-func planMutualSchemaChecks(checks []schedulercore.ObjectCheck, schemaHashes []uint64) (mutual []schedulercore.ObjectCheck) {
+func planMutualSchemaChecks(checks []objectcore.Check, schemaHashes []uint64) (mutual []objectcore.Check) {
 	for index := 1; index < len(checks); index++ {
 		check, predecessor := checks[index], checks[index-1].Spec
 		if !check.Tables.ComparesSchema || len(check.Tables.RemovedSchemas) > 0 || !checks[index-1].Tables.ComparesSchema || schemaHashes[index] == schemaHashes[index-1] {
 			continue
 		}
-		references := []schedulercore.Reference{{Spec: predecessor, SchemaHash: schemaHashes[index-1]}}
+		references := []objectcore.Reference{{Spec: predecessor, SchemaHash: schemaHashes[index-1]}}
 		for _, neighbor := range check.Tables.NeighborSchemas {
 			isBehindPredecessor := neighbor.Spec.GetEnd() <= predecessor.GetStart()
 			isDistant := neighbor.Spec.GetStart() > check.Spec.GetEnd() && predecessor.GetEnd() == check.Spec.GetStart()
@@ -124,7 +124,7 @@ func planMutualSchemaChecks(checks []schedulercore.ObjectCheck, schemaHashes []u
 		if references == nil {
 			continue
 		}
-		check.Tables = &schedulercore.TableCheck{ComparesSchema: true, NeighborSchemas: references}
+		check.Tables = &objectcore.TableCheck{ComparesSchema: true, NeighborSchemas: references}
 		if mutual = append(mutual, check); len(references) == 1 {
 			break
 		}
@@ -152,9 +152,9 @@ func (s *apiService) validateChunkCheck(ctx context.Context, request *pb.CheckCh
 }
 
 // planChunkChecks omits the chunks that are visible, opaque ones, and JSON Lines whose rows are not compared.
-func planChunkChecks(dataset catalog.Dataset, request *pb.CheckChunksRequest) (checks []schedulercore.ObjectCheck) {
+func planChunkChecks(dataset catalog.Dataset, request *pb.CheckChunksRequest) (checks []objectcore.Check) {
 	// connected compares the sizes of the chunks that overlap the same removed ones.
-	var connected *schedulercore.TableCheck
+	var connected *objectcore.TableCheck
 	var lastRemoved catalog.Version
 	for index, chunk := range request.GetChunks() {
 		name, _, _ := strings.Cut(chunk.GetUrl(), "?")
@@ -164,9 +164,9 @@ func planChunkChecks(dataset catalog.Dataset, request *pb.CheckChunksRequest) (c
 		if !format.HasSchema(chunk.GetFormat()) && !comparesJSONRows || len(removed) == 1 && hasSameContents(removed[0].ToSpec(), chunk) {
 			continue
 		}
-		tables := &schedulercore.TableCheck{ValidatesKeys: true, StatedSchemaHash: chunk.GetSchemaHash()}
-		checks = append(checks, schedulercore.ObjectCheck{
-			StoredChunk: schedulercore.StoredChunk{Spec: chunk, KeyField: dataset.KeyField()}, NeedsRows: !request.GetAllowEmpty(), Tables: tables,
+		tables := &objectcore.TableCheck{ValidatesKeys: true, StatedSchemaHash: chunk.GetSchemaHash()}
+		checks = append(checks, objectcore.Check{
+			StoredChunk: objectcore.StoredChunk{Spec: chunk, KeyField: dataset.KeyField()}, NeedsRows: !request.GetAllowEmpty(), Tables: tables,
 		})
 		if !request.GetAllowSchemaChange() && !comparesJSONRows {
 			tables.RequireSchema(dataset, chunk.GetStart(), chunk.GetEnd(), index > 0 && request.GetChunks()[index-1].GetEnd() == chunk.GetStart())
@@ -179,7 +179,7 @@ func planChunkChecks(dataset catalog.Dataset, request *pb.CheckChunksRequest) (c
 		} else {
 			connected = tables
 		}
-		connected.AddedChunks, connected.RemovedChunks = append(connected.AddedChunks, chunk), append(connected.RemovedChunks, schedulercore.DescribeReferences(removed)...)
+		connected.AddedChunks, connected.RemovedChunks = append(connected.AddedChunks, chunk), append(connected.RemovedChunks, objectcore.DescribeReferences(removed)...)
 		if len(removed) > 0 {
 			lastRemoved = removed[len(removed)-1]
 		}

@@ -19,7 +19,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -43,7 +43,7 @@ var (
 )
 
 // CheckObject implements schedulercore.Output.
-func (c *Checker) CheckObject(check schedulercore.ObjectCheck) {
+func (c *Checker) CheckObject(check objectcore.Check) {
 	c.process.Go(func() {
 		report := c.checkTablesAndContents(check)
 		if state := report.GetState(); state == catalog.ObjectUnchecked || state == catalog.ObjectWrong {
@@ -55,7 +55,7 @@ func (c *Checker) CheckObject(check schedulercore.ObjectCheck) {
 	})
 }
 
-func (c *Checker) checkTablesAndContents(check schedulercore.ObjectCheck) *pb.ObjectReport {
+func (c *Checker) checkTablesAndContents(check objectcore.Check) *pb.ObjectReport {
 	if check.Tables == nil || !check.ReadsContents {
 		return c.checkObjectRepeatedly(check)
 	}
@@ -70,7 +70,7 @@ func (c *Checker) checkTablesAndContents(check schedulercore.ObjectCheck) *pb.Ob
 	return report
 }
 
-func (c *Checker) checkObjectRepeatedly(check schedulercore.ObjectCheck) *pb.ObjectReport {
+func (c *Checker) checkObjectRepeatedly(check objectcore.Check) *pb.ObjectReport {
 	ctx := c.process.Context
 	if check.ReadsContents && check.HashTimeout > 0 {
 		var cancel context.CancelFunc
@@ -95,7 +95,7 @@ func (c *Checker) checkObjectRepeatedly(check schedulercore.ObjectCheck) *pb.Obj
 	return report
 }
 
-func (c *Checker) checkObject(ctx context.Context, check schedulercore.ObjectCheck) *pb.ObjectReport {
+func (c *Checker) checkObject(ctx context.Context, check objectcore.Check) *pb.ObjectReport {
 	report := &pb.ObjectReport{Version: check.Version}
 	err := c.readObject(ctx, check, report)
 	if err == nil {
@@ -122,12 +122,12 @@ func isContentsError(err error) bool {
 }
 
 // isInconclusive returns pb.ObjectReport.Inconclusive.
-func isInconclusive(check schedulercore.ObjectCheck, err error) bool {
+func isInconclusive(check objectcore.Check, err error) bool {
 	return origin.GetKind(err) == origin.KindObject && len(check.References) == 0
 }
 
 // isObjectAtFault reports whether err is a refusal that concerns this object, and not the whole origin.
-func (c *Checker) isObjectAtFault(check schedulercore.ObjectCheck, err error) bool {
+func (c *Checker) isObjectAtFault(check objectcore.Check, err error) bool {
 	refusal, isRefusal := errors.AsType[*origin.Error](err)
 	switch {
 	case !isRefusal || refusal.Kind != origin.KindObject && refusal.Kind != origin.KindAccess:
@@ -146,7 +146,7 @@ func (c *Checker) isObjectAtFault(check schedulercore.ObjectCheck, err error) bo
 
 // CheckObjectSize returns nil if the origin serves object with its size.
 func (c *Checker) CheckObjectSize(object *pb.ChunkSpec) error {
-	return c.readObject(c.process.Context, schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: object}}, &pb.ObjectReport{})
+	return c.readObject(c.process.Context, objectcore.Check{StoredChunk: objectcore.StoredChunk{Spec: object}}, &pb.ObjectReport{})
 }
 
 // newRateMonitor passes the size of each write to newProgressMonitor.
@@ -189,7 +189,7 @@ func (c *Checker) openObject(ctx context.Context, spec *pb.ChunkSpec) (origin.Ob
 }
 
 // readObject fills in report, unless it fails.
-func (c *Checker) readObject(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
+func (c *Checker) readObject(ctx context.Context, check objectcore.Check, report *pb.ObjectReport) error {
 	object, err := c.openObject(ctx, check.Spec)
 	if err != nil {
 		return err
@@ -223,7 +223,7 @@ func (c *Checker) readObject(ctx context.Context, check schedulercore.ObjectChec
 }
 
 // verifyContents sets the root and the format of report.
-func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck, progress io.Writer, report *pb.ObjectReport) error {
+func verifyContents(object origin.ObjectReader, check objectcore.Check, progress io.Writer, report *pb.ObjectReport) error {
 	spec, hash := check.Spec, sha256.New()
 	tree, validator := &proof.Builder{}, format.NewValidator(spec, check.KeyField)
 	// Workers have validated bytes with this hash against a known root and format.

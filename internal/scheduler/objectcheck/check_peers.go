@@ -10,7 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/hedge"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -33,7 +33,7 @@ type peerPreference struct {
 }
 
 // checkObjectWithPeers also starts an overdue check of a pending version's contents on each other scheduler in turn.
-func (c *Checker) checkObjectWithPeers(ctx context.Context, check schedulercore.ObjectCheck) *pb.ObjectReport {
+func (c *Checker) checkObjectWithPeers(ctx context.Context, check objectcore.Check) *pb.ObjectReport {
 	if !check.ReadsContents || check.IsBackground {
 		return c.checkObject(ctx, check)
 	}
@@ -98,8 +98,8 @@ func readWithPeers[Result any](ctx context.Context, c *Checker, object *pb.Chunk
 // HashObject needs no limit of its own, because each call holds one of the caller's slots.
 func (c *Checker) HashObject(ctx context.Context, request *pb.HashObjectRequest) (*pb.ObjectReport, error) {
 	report := &pb.ObjectReport{}
-	err := c.readObject(ctx, schedulercore.ObjectCheck{
-		StoredChunk:   schedulercore.StoredChunk{Spec: request.GetObject(), KeyField: request.GetKeyField()},
+	err := c.readObject(ctx, objectcore.Check{
+		StoredChunk:   objectcore.StoredChunk{Spec: request.GetObject(), KeyField: request.GetKeyField()},
 		ReadsContents: true, NeedsRows: request.GetNeedsRows(), IsPublished: request.GetPublished(),
 	}, report)
 	if err != nil && isContentsError(err) {

@@ -17,9 +17,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/peers"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -63,7 +63,7 @@ func NewChecker(process *process.Process, driver *driver.Driver, peers *peers.Cl
 
 // CheckIsMissing reports whether the origin lacks the object of a published version, and why. Without isMissing, err
 // means that the origin has not answered.
-func (c *Checker) CheckIsMissing(ctx context.Context, check schedulercore.ObjectCheck) (isMissing bool, err error) {
+func (c *Checker) CheckIsMissing(ctx context.Context, check objectcore.Check) (isMissing bool, err error) {
 	const maxAttempts = 4
 	for attempt := 1; ; attempt++ {
 		err := c.readObject(ctx, check, &pb.ObjectReport{})

@@ -13,7 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/hedge"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -32,7 +32,7 @@ const (
 var errNotAttested = errors.New("the origin does not attest the object")
 
 // confirmDescribedObject returns a report of a verified object, or nil.
-func (c *Checker) confirmDescribedObject(ctx context.Context, check schedulercore.ObjectCheck) *pb.ObjectReport {
+func (c *Checker) confirmDescribedObject(ctx context.Context, check objectcore.Check) *pb.ObjectReport {
 	root, err := proof.ParseRoot(check.Spec.GetRoot())
 	if err != nil || !check.ReadsContents || check.IsBackground || check.DetectsFormat {
 		return nil
@@ -50,7 +50,7 @@ func (c *Checker) isObjectAttested(ctx context.Context, object *pb.ChunkSpec) bo
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		// An object in cold storage has a checksum, but cannot be read.
-		return c.readObject(ctx, schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: object}}, &pb.ObjectReport{})
+		return c.readObject(ctx, objectcore.Check{StoredChunk: objectcore.StoredChunk{Spec: object}}, &pb.ObjectReport{})
 	})
 	group.Go(func() error {
 		if !c.origins.AttestObject(ctx, object) {

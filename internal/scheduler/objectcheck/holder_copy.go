@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -15,7 +15,7 @@ import (
 type CopyOpener func(target workerdial.Target, version uint64) (client *http.Client, url string)
 
 // addRootFromHolder completes the report of a failed check, which says nothing else about the origin's object.
-func (c *Checker) addRootFromHolder(check schedulercore.ObjectCheck, report *pb.ObjectReport) {
+func (c *Checker) addRootFromHolder(check objectcore.Check, report *pb.ObjectReport) {
 	report.Root = nil
 	for _, holder := range check.Holders {
 		client, url := c.openCopy(workerdial.Target{Name: holder.Name, Address: holder.Address, Relays: holder.Relays}, check.Version)

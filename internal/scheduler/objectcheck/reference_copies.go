@@ -16,7 +16,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 )
 
@@ -52,7 +52,7 @@ const (
 
 // readOriginOrCopies returns the first result of readOrigin and readCopies, which each read about byteCount
 // bytes. It returns the zero value for a chunk that never had valid tables. Any error is a *referenceError.
-func readOriginOrCopies[Result any](ctx context.Context, c *Checker, reference schedulercore.Reference, first firstSource, byteCount int64, remedy string,
+func readOriginOrCopies[Result any](ctx context.Context, c *Checker, reference objectcore.Reference, first firstSource, byteCount int64, remedy string,
 	readOrigin func(context.Context) (Result, error), readCopies func(*io.SectionReader) (Result, error),
 ) (Result, error) {
 	originErr, copyErr := errOriginNotRead, errNoCopy
@@ -109,20 +109,20 @@ func (c *Checker) getCopyResponseTimeout() time.Duration {
 	return stallTimeoutFactor*c.process.GetTimeout() + maxBudgetWaitCycles*c.process.GetSettings().Cycle
 }
 
-func (c *Checker) listCopies(version uint64) []schedulercore.Copy {
+func (c *Checker) listCopies(version uint64) []objectcore.Copy {
 	if version == 0 {
 		return nil
 	}
 	view := c.driver.Lock()
 	defer view.Unlock()
-	return schedulercore.ListCopies(view.State.Version(version))
+	return objectcore.ListCopies(view.State.Version(version))
 }
 
 // copyReader is an io.ReaderAt of a chunk that verifies the proof of each read. It is not safe for concurrent use.
 type copyReader struct {
 	ctx     context.Context
 	checker *Checker
-	copies  []schedulercore.Copy
+	copies  []objectcore.Copy
 	// clients has the index of copies. An element is zero until its first use.
 	clients []copyClient
 	// preferredIndex is that of the copy which has answered last, or of the next one if that answer was slow.

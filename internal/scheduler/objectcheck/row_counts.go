@@ -16,7 +16,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -75,7 +75,7 @@ func newRowCountTable() *rowCountTable {
 
 // awaitRowCounts returns the counts of a chunk. An added one has no Version. It passes the newly
 // read bytes, also if there are none, to reportProgress, whose error ends the wait.
-func (c *Checker) awaitRowCounts(ctx context.Context, chunk schedulercore.Reference, reportProgress func(byteCount int64) error) (rowCounts, error) {
+func (c *Checker) awaitRowCounts(ctx context.Context, chunk objectcore.Reference, reportProgress func(byteCount int64) error) (rowCounts, error) {
 	counts, running := c.startRowCount(chunk)
 	if running == nil {
 		return counts, nil
@@ -106,7 +106,7 @@ func (c *Checker) isCountRunning(added *pb.ChunkSpec) bool {
 }
 
 // startRowCount returns either the cached counts, or a running count.
-func (c *Checker) startRowCount(chunk schedulercore.Reference) (rowCounts, *runningCount) {
+func (c *Checker) startRowCount(chunk objectcore.Reference) (rowCounts, *runningCount) {
 	table := c.rowCounts
 	source := newCountSource(chunk.Spec, chunk.Version)
 	table.mutex.Lock()
@@ -137,7 +137,7 @@ func (c *Checker) startRowCount(chunk schedulercore.Reference) (rowCounts, *runn
 	return nil, running
 }
 
-func (c *Checker) countChunkRows(ctx context.Context, chunk schedulercore.Reference, progress io.Writer) (rowCounts, error) {
+func (c *Checker) countChunkRows(ctx context.Context, chunk objectcore.Reference, progress io.Writer) (rowCounts, error) {
 	spec := chunk.Spec
 	countInOrigin := func(ctx context.Context) (rowCounts, error) { return c.countRowsWithPeers(ctx, spec, progress) }
 	if chunk.Version == 0 {

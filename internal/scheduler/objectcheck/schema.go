@@ -12,7 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -38,7 +38,7 @@ func newSchemaCache() *schemaCache {
 }
 
 // checkSchema returns the hash of the schema that readSchema returns.
-func (c *Checker) checkSchema(ctx context.Context, check *schedulercore.TableCheck, readSchema func() (format.Schema, error)) (uint64, error) {
+func (c *Checker) checkSchema(ctx context.Context, check *objectcore.TableCheck, readSchema func() (format.Schema, error)) (uint64, error) {
 	schema, err := readSchema()
 	if err == nil && schema.EstimateSize() > format.MaxCachedSchemaSize {
 		if !c.largeSchemaChecks.TryAcquire(1) {
@@ -63,13 +63,13 @@ func (c *Checker) checkSchema(ctx context.Context, check *schedulercore.TableChe
 	return hash, err
 }
 
-func newSchemaError(reference schedulercore.Reference, difference string) error {
+func newSchemaError(reference objectcore.Reference, difference string) error {
 	return fmt.Errorf("%w from that of chunk %d:%d: %s; to publish it, %s", errOtherSchema, reference.Spec.GetStart(), reference.Spec.GetEnd(), difference, schemaRemedy)
 }
 
 // compareSchemas applies the rule of catalog.SchemaReferences. A reference whose stored hash is hash need not be readable.
-func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash uint64, check *schedulercore.TableCheck) error {
-	hasHash := func(reference schedulercore.Reference) bool {
+func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash uint64, check *objectcore.TableCheck) error {
+	hasHash := func(reference objectcore.Reference) bool {
 		// Without its object, only the hash of v0.4.0 may describe a reference.
 		return reference.SchemaHash == hash || reference.HasWrongObject && schema.HasInt128() && reference.SchemaHash == schema.ComputeHashWithoutDurations()
 	}
@@ -111,7 +111,7 @@ func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash
 
 // refreshSchemaHash returns the present hash of a reference, or else the stored one. v0.4.0 hashed
 // a duration as INT64 and an integer of 128 bits as plain bytes, and the catalog does not record the release.
-func (c *Checker) refreshSchemaHash(ctx context.Context, reference schedulercore.Reference) uint64 {
+func (c *Checker) refreshSchemaHash(ctx context.Context, reference objectcore.Reference) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, hashRefreshTimeout)
 	defer cancel()
 	if schema, _ := c.readReferenceSchema(ctx, reference); schema != nil && schema.ComputeHashWithoutDurations() == reference.SchemaHash {
@@ -121,7 +121,7 @@ func (c *Checker) refreshSchemaHash(ctx context.Context, reference schedulercore
 }
 
 // readReferenceSchema returns nil for a chunk that never had a schema. Any error is a *referenceError.
-func (c *Checker) readReferenceSchema(ctx context.Context, reference schedulercore.Reference) (format.Schema, error) {
+func (c *Checker) readReferenceSchema(ctx context.Context, reference objectcore.Reference) (format.Schema, error) {
 	identity := objectIdentity{reference.Spec.GetUrl(), reference.Spec.GetSha256()}
 	if schema, isCached := c.schemas.Get(identity); isCached {
 		return schema, nil
@@ -141,7 +141,7 @@ func (c *Checker) readReferenceSchema(ctx context.Context, reference schedulerco
 }
 
 // verifyOriginSchema fails if schema, which the origin has for reference, is that of an overwritten object.
-func verifyOriginSchema(reference schedulercore.Reference, schema format.Schema) error {
+func verifyOriginSchema(reference objectcore.Reference, schema format.Schema) error {
 	// A pending chunk's own check verifies its object, and its hash may be only the publisher's statement.
 	if stored := reference.SchemaHash; !reference.IsPending && stored != schema.ComputeHash() && stored != schema.ComputeHashWithoutDurations() {
 		return fmt.Errorf("%w: its schema differs from the published one", errOtherContents)
@@ -150,7 +150,7 @@ func verifyOriginSchema(reference schedulercore.Reference, schema format.Schema)
 }
 
 // CheckDescription applies the guards of check to a chunk that is not yet in the origin.
-func (c *Checker) CheckDescription(ctx context.Context, check schedulercore.ObjectCheck, description *pb.TableDescription) error {
+func (c *Checker) CheckDescription(ctx context.Context, check objectcore.Check, description *pb.TableDescription) error {
 	schema := format.Schema(description.GetColumns())
 	if schema.EstimateSize() > format.MaxSchemaSize || max(len(description.GetTableSizes()), len(description.GetJsonRowCounts())) > format.MaxTableCount {
 		return fmt.Errorf("%w: its description exceeds %d MiB of columns, or %d tables", errOtherContents, format.MaxSchemaSize>>20, format.MaxTableCount)

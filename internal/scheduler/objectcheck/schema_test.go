@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -14,10 +14,10 @@ import (
 // removed chunk whose object is overwritten, or else a readable neighbor.
 func compareWithReleasedChunk(t *testing.T, publishedType, addedType string, isOverwritten bool) error {
 	published, added := format.Schema{"key": "INT64", "v": publishedType}, format.Schema{"key": "INT64", "v": addedType}
-	references := []schedulercore.Reference{{Spec: &pb.ChunkSpec{End: 10}, SchemaHash: published.ComputeHashWithoutDurations(), HasWrongObject: isOverwritten}}
-	checker, check := &Checker{schemas: newSchemaCache()}, &schedulercore.TableCheck{RemovedSchemas: references}
+	references := []objectcore.Reference{{Spec: &pb.ChunkSpec{End: 10}, SchemaHash: published.ComputeHashWithoutDurations(), HasWrongObject: isOverwritten}}
+	checker, check := &Checker{schemas: newSchemaCache()}, &objectcore.TableCheck{RemovedSchemas: references}
 	if !isOverwritten {
-		check = &schedulercore.TableCheck{NeighborSchemas: references}
+		check = &objectcore.TableCheck{NeighborSchemas: references}
 		checker.schemas.Add(objectIdentity{}, published)
 	}
 	return checker.compareSchemas(t.Context(), added, added.ComputeHash(), check)

@@ -16,8 +16,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 )
 
@@ -34,11 +34,11 @@ func measureCopyRead(t *testing.T, intervals ...time.Duration) time.Duration {
 			rangesByPath[workerapi.GetProofPath(1, start, end)] = [2]int64{start, end}
 		}
 	}
-	var copies []schedulercore.Copy
+	var copies []objectcore.Copy
 	intervalsByName := map[string]time.Duration{}
 	for index, interval := range intervals {
-		holder := schedulercore.Holder{Name: fmt.Sprint("worker-", index)}
-		copies, intervalsByName[holder.Name] = append(copies, schedulercore.Copy{Holder: holder, Version: 1, Root: root, Size: size}), interval
+		holder := objectcore.Holder{Name: fmt.Sprint("worker-", index)}
+		copies, intervalsByName[holder.Name] = append(copies, objectcore.Copy{Holder: holder, Version: 1, Root: root, Size: size}), interval
 	}
 	client := &http.Client{Transport: transportFunc(func(request *http.Request) (*http.Response, error) {
 		var encoded bytes.Buffer

@@ -21,8 +21,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 )
 
@@ -65,8 +65,8 @@ func TestReadOfACopyIsHedgedOnlyIfItsHolderIsSilent(t *testing.T) {
 			})}
 			checker := &Checker{process: &process.Process{}, openCopy: func(workerdial.Target, uint64) (*http.Client, string) { return client, "http://worker.test" }}
 			checker.process.SetSettings(settings.Settings{})
-			held := schedulercore.Copy{Version: 1, Root: root, Size: maxCopyReadSize}
-			reader := &copyReader{ctx: t.Context(), checker: checker, copies: []schedulercore.Copy{held, held, held}, clients: make([]copyClient, 3)}
+			held := objectcore.Copy{Version: 1, Root: root, Size: maxCopyReadSize}
+			reader := &copyReader{ctx: t.Context(), checker: checker, copies: []objectcore.Copy{held, held, held}, clients: make([]copyClient, 3)}
 			_, err := reader.ReadAt(make([]byte, maxCopyReadSize), 0)
 			require.NoError(t, err)
 			assert.Equal(t, expectedCount, requestCount.Load())

@@ -12,14 +12,14 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file applies the guard against shrinking if the catalog lacks the tables of an added or a removed chunk.
 
 // compareTables applies replacement.CompareTables. file, unless nil, is the object of check.Spec.
-func (c *Checker) compareTables(ctx context.Context, check schedulercore.ObjectCheck, file *io.SectionReader) error {
+func (c *Checker) compareTables(ctx context.Context, check objectcore.Check, file *io.SectionReader) error {
 	if len(check.Tables.RemovedChunks) == 0 {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (c *Checker) compareTables(ctx context.Context, check schedulercore.ObjectC
 
 // readAddedTables opens the object if file is nil.
 func (c *Checker) readAddedTables(ctx context.Context, chunk *pb.ChunkSpec, file *io.SectionReader, reportProgress func(int64) error) ([]*pb.TableSummary, error) {
-	return c.summarizeChunk(ctx, schedulercore.Reference{Spec: chunk}, reportProgress, func() ([]*pb.TableSummary, error) {
+	return c.summarizeChunk(ctx, objectcore.Reference{Spec: chunk}, reportProgress, func() ([]*pb.TableSummary, error) {
 		if file == nil {
 			object, err := c.openObject(ctx, chunk)
 			if err != nil {
@@ -86,7 +86,7 @@ func (c *Checker) readAddedTables(ctx context.Context, chunk *pb.ChunkSpec, file
 }
 
 // summarizeChunk adds the rows of JSON Lines to the result of readFooters, which is that of format.ReadTables.
-func (c *Checker) summarizeChunk(ctx context.Context, chunk schedulercore.Reference, reportProgress func(int64) error,
+func (c *Checker) summarizeChunk(ctx context.Context, chunk objectcore.Reference, reportProgress func(int64) error,
 	readFooters func() ([]*pb.TableSummary, error),
 ) (tables []*pb.TableSummary, err error) {
 	if chunk.Spec.GetFormat() == format.JSONLines {

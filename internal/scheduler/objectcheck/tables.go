@@ -9,7 +9,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -36,7 +36,7 @@ func IsRefusal(err error) bool {
 
 // readReference is readOriginOrCopies for footers and directories. With copiesFirst, the origin's result counts only if its whole
 // object has the SHA-256. With originFirst, checkOriginResult, unless nil, detects an overwritten object.
-func readReference[Result any](ctx context.Context, c *Checker, reference schedulercore.Reference, first firstSource, remedy string,
+func readReference[Result any](ctx context.Context, c *Checker, reference objectcore.Reference, first firstSource, remedy string,
 	read func(*io.SectionReader, pb.ChunkFormat) (Result, error), checkOriginResult func(Result) error,
 ) (Result, error) {
 	spec := reference.Spec
@@ -58,7 +58,7 @@ func readReference[Result any](ctx context.Context, c *Checker, reference schedu
 }
 
 // CheckTables applies check.Tables to the object of check.Spec, and records what has passed in report.
-func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
+func (c *Checker) CheckTables(ctx context.Context, check objectcore.Check, report *pb.ObjectReport) error {
 	object, err := c.openObject(ctx, check.Spec)
 	if err != nil {
 		return err
@@ -107,7 +107,7 @@ func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectChe
 }
 
 // checkStatedTables compares what the publisher of a Parquet or ZIP chunk has stated with its directory and footers. Holders count JSON Lines.
-func checkStatedTables(check schedulercore.ObjectCheck, file *io.SectionReader) error {
+func checkStatedTables(check objectcore.Check, file *io.SectionReader) error {
 	stated := check.Spec.GetTables()
 	if len(stated) == 0 {
 		return nil
@@ -128,7 +128,7 @@ func checkStatedTables(check schedulercore.ObjectCheck, file *io.SectionReader) 
 }
 
 // markOverwritten sets HasWrongObject of each of removed at whose URL one of added has other bytes. An object of equal size would pass for it.
-func markOverwritten(removed []schedulercore.Reference, added []*pb.ChunkSpec) {
+func markOverwritten(removed []objectcore.Reference, added []*pb.ChunkSpec) {
 	hashesByURL := map[string]string{}
 	for _, chunk := range added {
 		hashesByURL[chunk.GetUrl()] = chunk.GetSha256()

@@ -60,7 +60,7 @@ func (s *State) iterateHolders(digest [sha256.Size]byte) iter.Seq[Worker] {
 	return func(yield func(Worker) bool) {
 		for _, version := range s.listFormerVersions(digest) {
 			for replica := range version.Replicas() {
-				if replica.isComplete() && !yield(replica.Worker()) {
+				if replica.IsComplete() && !yield(replica.Worker()) {
 					return
 				}
 			}

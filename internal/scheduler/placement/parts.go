@@ -190,7 +190,7 @@ func (s *State) joinParts(version Version) bool {
 func (s *State) repeatLostJoins() {
 	for _, version := range slices.Collect(s.SplitVersions()) {
 		wholeCount := version.CountOperators(func(replica Replica) bool { return replica.State() == Confirmed })
-		if slices.ContainsFunc(version.Parts(), func(part Version) bool { return part.CountOperators(Replica.isComplete) < wholeCount }) {
+		if slices.ContainsFunc(version.Parts(), func(part Version) bool { return part.CountOperators(Replica.IsComplete) < wholeCount }) {
 			s.joinParts(version)
 		}
 	}

@@ -30,8 +30,9 @@ type Replica struct {
 	version Version
 }
 
-func (r Replica) isComplete() bool {
-	return r.State() == Confirmed || r.State() == Listed || r.State() == Retired
+// IsComplete reports whether the worker has all bytes, and may not delete them. r may be zero.
+func (r Replica) IsComplete() bool {
+	return !r.IsZero() && (r.State() == Confirmed || r.State() == Listed || r.State() == Retired)
 }
 
 // FindReplica returns the record of the worker, or zero. The handle is valid

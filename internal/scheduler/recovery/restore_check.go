@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 )
 
 // This file finds the versions of a backup whose objects no longer exist.
@@ -67,7 +67,7 @@ func (m *Manager) checkRestoredObject(ctx context.Context, version catalog.Versi
 		return true, errors.New("`origin gc` has collected it")
 	}
 	// The size cannot show that an object was repaired or overwritten after the backup.
-	check := schedulercore.ObjectCheck{ReadsContents: wasOverwritten || version.Object() == catalog.ObjectWrong, IsPublished: true}
+	check := objectcore.Check{ReadsContents: wasOverwritten || version.Object() == catalog.ObjectWrong, IsPublished: true}
 	check.Spec, check.KeyField = version.ToSpec(), version.GetKeyField()
 	return m.objects.CheckIsMissing(ctx, check)
 }

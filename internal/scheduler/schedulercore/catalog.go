@@ -125,7 +125,7 @@ func (c *Core) describeVersion(version placement.Version, observed workerObserva
 	l := c.leader
 	info := &pb.ChunkInfo{
 		Version: version.ID(), Dataset: version.Dataset().Name(), Chunk: version.ToSpec(), Phase: version.Phase().String(),
-		WaitingReason:     joinReasons(l.planner.ExplainVersion(version), l.explainObject(version)),
+		WaitingReason:     joinReasons(l.planner.ExplainVersion(version), l.objects.ExplainVersion(version)),
 		AvailableReplicas: uint32(countAvailableReplicas(version, observed)), RemainingBytes: l.planner.GetRemainingBytes(version),
 		RepairStartsInSeconds: l.getTimeUntilRepair(version, now).Seconds(),
 	}
@@ -210,7 +210,7 @@ func (c *Core) GetChunkSources(id uint64) (*pb.GetChunkSourcesResponse, error) {
 		sources.PatchUrl = version.Patch().URL
 	}
 	for replica := range version.Replicas() {
-		if replica.Worker().Liveness() == placement.Alive && isCompleteCopy(replica) {
+		if replica.Worker().Liveness() == placement.Alive && replica.IsComplete() {
 			sources.Peers = append(sources.Peers, replica.Worker().ToRouting())
 		}
 	}

@@ -35,7 +35,7 @@ func (l *leader) explainChange(id uint64, change placement.Change, now time.Dura
 	}
 	status, _ := l.state.Catalog().GetChange(id) // A pending change is always found.
 	readyCount, reason := l.planner.ExplainChange(change)
-	status.ClusterId, status.ReadyCount, status.WaitingReason = l.state.ClusterID(), uint32(readyCount), joinReasons(reason, l.explainObjects(change))
+	status.ClusterId, status.ReadyCount, status.WaitingReason = l.state.ClusterID(), uint32(readyCount), joinReasons(reason, l.objects.ExplainChange(change))
 	if isLargeChange(change) {
 		if l.explanations == nil {
 			l.explanations = map[uint64]changeExplanation{}

@@ -17,6 +17,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -113,7 +114,7 @@ type Core struct {
 	// relays is nil before the first periodic barrier. It is replaced only if it differs.
 	relays *pb.RelayList
 
-	runningChecks     runningChecks
+	objectSlots       objectcore.Slots
 	runningAuditCount int
 
 	workers   streamSet[*workerStream]
@@ -146,7 +147,6 @@ func New(config Config, machine *Machine, output Output, now time.Duration) *Cor
 		config.InitialSettings = settings.Default()
 	}
 	c := &Core{config: config, output: &holdingOutput{Output: output}, forwarder: forwarder{sequence: 1, flushAt: now}}
-	c.runningChecks.byVersion = map[uint64]checkKind{}
 	c.ReplaceMachine(machine, now)
 	return c
 }

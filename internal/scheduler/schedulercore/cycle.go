@@ -61,7 +61,7 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 		return step
 	}
 	l.addWorkerOperations(step)
-	l.addObjectOperations(step)
+	l.objects.AddOperations(step)
 	l.addQuarantineOperations(step)
 	for _, change := range l.state.ListDecisionsToWithdraw() {
 		if !step.IsFull() {

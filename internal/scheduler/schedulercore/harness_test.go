@@ -15,6 +15,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -24,7 +25,7 @@ import (
 // harness is the driver of one core, with default settings and scripted workers.
 type harness struct {
 	// rowChecks compare the rows of JSON Lines, and pass at once. With holdsRowChecks, they are in checks instead.
-	rowChecks      []schedulercore.ObjectCheck
+	rowChecks      []objectcore.Check
 	holdsRowChecks bool
 
 	t       *testing.T
@@ -38,7 +39,7 @@ type harness struct {
 	workers       []*scriptedWorker
 
 	// checks and audits hold the requests that the test has not answered.
-	checks     []schedulercore.ObjectCheck
+	checks     []objectcore.Check
 	audits     []schedulercore.Audit
 	cycleCount int
 
@@ -197,7 +198,7 @@ func (h *harness) answerProbe(probe schedulercore.Probe) error {
 	return errors.New("connection refused")
 }
 
-func (h *harness) CheckObject(check schedulercore.ObjectCheck) {
+func (h *harness) CheckObject(check objectcore.Check) {
 	if check.Tables != nil && check.Spec.GetFormat() == jsonLines && !check.ReadsContents && !h.holdsRowChecks {
 		h.rowChecks = append(h.rowChecks, check)
 	} else {

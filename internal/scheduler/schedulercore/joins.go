@@ -43,7 +43,7 @@ func (c *Core) listJoins() *pb.JoinList {
 // listFallbackHolders returns pb.Join.Holders. A recovery can bring back parts that were deleted after a join.
 func listFallbackHolders(version placement.Version) (holders []uint32) {
 	for replica := range version.Replicas() {
-		if isCompleteCopy(replica) && replica.Worker().IsEligible() {
+		if replica.IsComplete() && replica.Worker().IsEligible() {
 			holders = append(holders, replica.Worker().ID())
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -24,7 +25,7 @@ type leader struct {
 	collector *planner.Collector
 	workers   workerTable
 	gateways  gatewayTable
-	objects   objectTable
+	objects   *objectcore.Tracker
 	faults    faultTable
 
 	timelines timelineTable
@@ -83,7 +84,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l := &leader{
 		core: core, state: current, settings: current.Settings(), term: term, startedAt: now,
 		planner: core.config.NewPlanner(current, now), collector: planner.NewCollector(current),
-		objects:           objectTable{tasks: map[placement.Version]*objectTask{}},
+		objects:           objectcore.NewTracker(current, &core.objectSlots, core.output.CheckObject),
 		intervalStartedAt: now, intervalNumber: current.Number(), usagePeriod: current.Elapsed(),
 		lastTickAt: now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
 	}
@@ -106,7 +107,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 		l.observeQuarantine(worker)
 	}
 	for version := range current.UnsettledVersions() {
-		l.observeObject(version)
+		l.objects.ObserveVersion(version)
 	}
 	return l
 }
@@ -206,11 +207,11 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 		}
 	}
 	for _, version := range commit.Versions {
-		l.observeObject(version)
+		l.objects.ObserveVersion(version)
 	}
 	for _, change := range commit.Changes {
 		for _, version := range change.Adds() {
-			l.observeObject(version)
+			l.objects.ObserveVersion(version)
 		}
 	}
 	l.observeRecords(commit.Records, now)
@@ -272,7 +273,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	l.updateWitnessedSequence(now)
 	l.recordCommitteeProof(now)
 	l.recordAwaitedPhases(now)
-	l.startObjectChecks()
+	l.objects.StartChecks()
 	l.markOverdueWorkers(now)
 }
 

@@ -10,12 +10,12 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // sendObjectReport answers the only running check with report.
-func (h *harness) sendObjectReport(report *pb.ObjectReport) schedulercore.ObjectCheck {
+func (h *harness) sendObjectReport(report *pb.ObjectReport) objectcore.Check {
 	require.Len(h.t, h.checks, 1)
 	check := h.checks[0]
 	h.checks, report.Version = nil, check.Version
@@ -28,7 +28,7 @@ func TestEachLeaderValidatesFootersBeforeTheDecision(t *testing.T) {
 	h := newHarness(t, 3)
 	h.submitSpec(3, &pb.ChunkSpec{Root: hex.EncodeToString(trueRoot), Format: format.Parquet, SchemaHash: 7})
 	check := h.sendObjectReport(&pb.ObjectReport{State: catalog.ObjectPresent, FootersValid: true})
-	assert.Equal(t, &schedulercore.TableCheck{ValidatesKeys: true, StatedSchemaHash: 7}, check.Tables)
+	assert.Equal(t, &objectcore.TableCheck{ValidatesKeys: true, StatedSchemaHash: 7}, check.Tables)
 	assert.False(t, check.ReadsContents)
 	require.Empty(t, h.checks)
 

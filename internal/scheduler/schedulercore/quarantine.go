@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -222,12 +224,12 @@ func (l *leader) startAudit(record *faultRecord, now time.Duration) {
 }
 
 // sampleCopies returns the accused version, and then consecutive ones from a random start.
-func (l *leader) sampleCopies(record *faultRecord, now time.Duration) (copies []StoredChunk) {
+func (l *leader) sampleCopies(record *faultRecord, now time.Duration) (copies []objectcore.StoredChunk) {
 	worker := record.worker
 	addCopy := func(version placement.Version) {
 		isProvable := !version.IsZero() && version.HasRoot() && version.Size() > 0
-		if isProvable && !version.Dataset().IsZero() && isCompleteCopy(version.FindReplica(worker)) {
-			copies = append(copies, describeStoredChunk(version))
+		if isProvable && !version.Dataset().IsZero() && version.FindReplica(worker).IsComplete() {
+			copies = append(copies, objectcore.DescribeStoredChunk(version))
 		}
 	}
 	addCopy(l.state.Version(record.accusedVersion))
@@ -251,11 +253,11 @@ func (c *Core) AuditFinished(audit Audit, result AuditResult, now time.Duration)
 	}
 	worker := record.worker
 	record.isAuditing = false
-	record.nextAuditAt = now + computeBackoff(l.settings.HeartbeatInterval, l.settings.RepairDelay, record.auditCount)
+	record.nextAuditAt = now + timeline.ComputeBackoff(l.settings.HeartbeatInterval, l.settings.RepairDelay, record.auditCount)
 	record.auditCount++
 	switch {
 	case worker.Session() != audit.Session:
-	case result.Outcome == AuditFailed && isCompleteCopy(l.findReplica(worker, result.Version)):
+	case result.Outcome == AuditFailed && l.findReplica(worker, result.Version).IsComplete():
 		l.quarantineWorker(worker, fmt.Sprintf("a scheduler's read of version %d failed: %v", result.Version, result.Err)).accusedVersion = result.Version
 	case result.Outcome == AuditPassed && worker.IsQuarantined() && l.canRelease(worker, now):
 		record.verdict = new("")

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
@@ -44,7 +45,7 @@ func (l *leader) getMinQuarantine(worker placement.Worker, now time.Duration) ti
 	if l.faults.areWorkersNeeded {
 		repeatCount = 0
 	}
-	return computeBackoff(repairDelay/firstQuarantineDivisor, maxQuarantineDelays*repairDelay, doublingsPerQuarantine*repeatCount)
+	return timeline.ComputeBackoff(repairDelay/firstQuarantineDivisor, maxQuarantineDelays*repairDelay, doublingsPerQuarantine*repeatCount)
 }
 
 // needsQuarantinedWorkers reports whether the other workers have no operator to spare, or

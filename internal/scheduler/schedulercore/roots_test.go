@@ -14,9 +14,9 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -59,7 +59,7 @@ func (h *harness) completeChunk() {
 }
 
 // answerCheck answers the only running check.
-func (h *harness) answerCheck(result pb.ObjectState, message string) schedulercore.ObjectCheck {
+func (h *harness) answerCheck(result pb.ObjectState, message string) objectcore.Check {
 	require.Len(h.t, h.checks, 1)
 	check := h.checks[0]
 	h.checks = nil

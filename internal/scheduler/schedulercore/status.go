@@ -2,7 +2,6 @@ package schedulercore
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -27,12 +26,12 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		PendingChanges: int64(c.state.PendingChangeCount()), MassFailure: l.isMassFailure(now), Restoring: c.state.IsRestoring(),
 		Downloads: c.state.Totals().Count[placement.Assigned], Gateways: uint32(l.gateways.byName.Len()),
 		CommandVersion: c.state.CommandVersion(), VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
-		SilentGateways: l.listSilentGateways(), Sites: l.listSites(observed), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
+		SilentGateways: l.listSilentGateways(), Sites: l.listSites(observed), WrongObjects: l.objects.ListWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	l.countEndangered(status, observed, now)
 	status.Archive, status.Parts = l.describeArchive(now), l.describeParts()
 	l.countNodes(status, observed, now)
-	status.OriginProblem = cmp.Or(l.planner.ExplainOrigin(), l.explainUnreadableObject())
+	status.OriginProblem = cmp.Or(l.planner.ExplainOrigin(), l.objects.ExplainUnreadableObject())
 	if status.GetAliveWorkers()+status.GetSuspectWorkers() > 0 {
 		status.WatermarkAgeSeconds = c.commitTimes.GetAgeAbove(c.state.Watermark(), now).Seconds()
 	}
@@ -69,22 +68,12 @@ func (l *leader) getChangeAge(change placement.Change, now time.Duration) time.D
 	return max(l.core.config.ReadWallClock().Sub(time.UnixMilli(submittedAt)), 0)
 }
 
-func (l *leader) listWrongObjects() (ids []uint64) {
-	for version := range l.objects.tasks {
-		if version.Phase() == catalog.Visible && version.Object() == catalog.ObjectWrong {
-			ids = append(ids, version.ID())
-		}
-	}
-	slices.Sort(ids)
-	return ids
-}
-
 // CountUnverified returns the quarantined workers, and the objects that await a check. Both are zero on a follower.
 func (c *Core) CountUnverified() (workerCount, objectCount int) {
 	if c.leader == nil {
 		return 0, 0
 	}
-	return c.leader.faults.countQuarantined(), len(c.leader.objects.tasks)
+	return c.leader.faults.countQuarantined(), c.leader.objects.CountTasks()
 }
 
 // GetChange returns the status of a change with the leader's observations.

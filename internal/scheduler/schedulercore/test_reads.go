@@ -15,7 +15,7 @@ import (
 // receiveFailedTestReads ignores a copy that no longer counts toward a floor, such as one on an emptied disk.
 func (l *leader) receiveFailedTestReads(gateway *gatewayTracker, report *pb.GatewayReport, now time.Duration) {
 	for _, failure := range report.GetFailedTestReads() {
-		if worker := l.state.Worker(failure.GetWorker()); !worker.IsZero() && isCompleteCopy(l.findReplica(worker, failure.GetVersion())) {
+		if worker := l.state.Worker(failure.GetWorker()); !worker.IsZero() && l.findReplica(worker, failure.GetVersion()).IsComplete() {
 			record := l.faults.getRecord(worker)
 			record.testFailures[gateway], record.accusedVersion = now, failure.GetVersion()
 		}

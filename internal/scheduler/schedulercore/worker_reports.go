@@ -64,8 +64,8 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		t.markChanged(tracker)
 	}
 	l.probeForNewCopies(tracker, report, now)
-	l.receiveDownloadFailures(worker, report.GetFailures())
-	l.receiveSuspectObjects(worker, report.GetSuspectObjects())
+	l.objects.ReceiveDownloadFailures(worker, report.GetFailures())
+	l.objects.ReceiveSuspectObjects(worker, report.GetSuspectObjects())
 	l.receiveWorkerFaults(tracker, report)
 	if !tracker.awaitsProbe(now) {
 		l.expediteReport(worker, report, now)

@@ -15,6 +15,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/peers"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
@@ -79,7 +80,7 @@ func (c workerClient) auditCopies(ctx context.Context, audit schedulercore.Audit
 }
 
 // auditCopy reads a random byte range and, from JSON Lines, a random key range.
-func (c workerClient) auditCopy(ctx context.Context, chunk schedulercore.StoredChunk) error {
+func (c workerClient) auditCopy(ctx context.Context, chunk objectcore.StoredChunk) error {
 	spec, size := chunk.Spec, chunk.Spec.GetSize()
 	root, err := proof.ParseRoot(spec.GetRoot())
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
@@ -30,7 +31,7 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 	var builder proof.Builder
 	_, _ = builder.Write(object)
 	root, tree := builder.Finish()
-	chunk := schedulercore.StoredChunk{Version: 7, Spec: &pb.ChunkSpec{End: 1, Size: size, Root: root.String(), Format: format.JSONLines}}
+	chunk := objectcore.StoredChunk{Version: 7, Spec: &pb.ChunkSpec{End: 1, Size: size, Root: root.String(), Format: format.JSONLines}}
 	s, authority := newInspector(t)
 
 	for name, worker := range map[string]struct {
@@ -58,14 +59,14 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 		}))
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}})
+			result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []objectcore.StoredChunk{chunk}})
 			assert.Equal(t, worker.expected, result.Outcome, "%v", result.Err)
 		})
 	}
 }
 
 func TestUnansweredReadMakesAnAuditInconclusive(t *testing.T) {
-	chunk := schedulercore.StoredChunk{Version: 7, Spec: &pb.ChunkSpec{End: 1, Size: 1, Root: proof.Root{1}.String()}}
+	chunk := objectcore.StoredChunk{Version: 7, Spec: &pb.ChunkSpec{End: 1, Size: 1, Root: proof.Root{1}.String()}}
 	s, authority := newInspector(t)
 	address := pkitest.Serve(t, authority.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		<-request.Context().Done()
@@ -73,7 +74,7 @@ func TestUnansweredReadMakesAnAuditInconclusive(t *testing.T) {
 	client := s.newWorkerClient(workerdial.Target{Name: "worker", Address: address})
 	client.responseTimeout = 100 * time.Millisecond
 	defer client.transport.CloseIdleConnections()
-	result := client.auditCopies(t.Context(), schedulercore.Audit{Copies: []schedulercore.StoredChunk{chunk}})
+	result := client.auditCopies(t.Context(), schedulercore.Audit{Copies: []objectcore.StoredChunk{chunk}})
 	assert.Equal(t, schedulercore.AuditInconclusive, result.Outcome)
 	assert.ErrorIs(t, result.Err, errUnansweredRead)
 }

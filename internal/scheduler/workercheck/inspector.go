@@ -17,6 +17,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/handshake"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/peers"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -65,7 +66,7 @@ func (i *Inspector) InspectWorker(ctx context.Context, request *pb.InspectWorker
 	}
 	audit := schedulercore.Audit{Name: request.GetName(), Address: request.GetAddress(), Relays: request.GetRelays()}
 	for _, found := range request.GetCopies() {
-		audit.Copies = append(audit.Copies, schedulercore.StoredChunk{Version: found.GetVersion(), Spec: found.GetOrder().GetChunk(), KeyField: found.GetOrder().GetKeyField()})
+		audit.Copies = append(audit.Copies, objectcore.StoredChunk{Version: found.GetVersion(), Spec: found.GetOrder().GetChunk(), KeyField: found.GetOrder().GetKeyField()})
 	}
 	return &pb.InspectWorkerResponse{}, i.auditWorker(audit).Err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
@@ -16,13 +17,13 @@ import (
 
 func TestRefusedReadFailsAnAudit(t *testing.T) {
 	testenv.ExpectFailure(t, "a worker that always answers 403 has not failed its audit")
-	chunk := schedulercore.StoredChunk{Version: 7, Spec: &pb.ChunkSpec{End: 1, Size: 1, Root: proof.Root{1}.String()}}
+	chunk := objectcore.StoredChunk{Version: 7, Spec: &pb.ChunkSpec{End: 1, Size: 1, Root: proof.Root{1}.String()}}
 	inspector, authority := newInspector(t)
 	for _, status := range []int{http.StatusForbidden, http.StatusServiceUnavailable} {
 		address := pkitest.Serve(t, authority.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.WriteHeader(status)
 		}))
-		result := inspector.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}})
+		result := inspector.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []objectcore.StoredChunk{chunk}})
 		assert.Equal(t, schedulercore.AuditFailed, result.Outcome, "a worker that always answers %d has not failed its audit", status)
 	}
 }

@@ -1175,10 +1175,12 @@ func (x *ChunkPart) GetRowSpans() []*RowSpan {
 type RowSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the object.
-	Offset        int64     `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	Size          int64     `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Keys          *KeyRange `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
-	RowCount      int64     `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Offset   int64     `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size     int64     `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Keys     *KeyRange `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	RowCount int64     `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// The name of the table in a ZIP chunk, which selects the key field.
+	Table         string `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1239,6 +1241,13 @@ func (x *RowSpan) GetRowCount() int64 {
 		return x.RowCount
 	}
 	return 0
+}
+
+func (x *RowSpan) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
 }
 
 // PartClaims is what each holder of a new chunk's part confirms, in addition to the part's own hashes.
@@ -2676,12 +2685,13 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x12+\n" +
 	"\x04keys\x18\x04 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x12!\n" +
 	"\fsha256_state\x18\x05 \x01(\tR\vsha256State\x123\n" +
-	"\trow_spans\x18\x06 \x03(\v2\x16.chunksched.v1.RowSpanR\browSpans\"\x7f\n" +
+	"\trow_spans\x18\x06 \x03(\v2\x16.chunksched.v1.RowSpanR\browSpans\"\x95\x01\n" +
 	"\aRowSpan\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12+\n" +
 	"\x04keys\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x12\x1b\n" +
-	"\trow_count\x18\x04 \x01(\x03R\browCount\"\xb7\x01\n" +
+	"\trow_count\x18\x04 \x01(\x03R\browCount\x12\x14\n" +
+	"\x05table\x18\x05 \x01(\tR\x05table\"\xb7\x01\n" +
 	"\n" +
 	"PartClaims\x12\x1f\n" +
 	"\vstart_state\x18\x01 \x01(\fR\n" +

@@ -36,7 +36,9 @@ type Step struct {
 	ExplainMissingValidation func(placement.Version) string
 	// ValidatedVersions are those for which its result may have become "".
 	ValidatedVersions []placement.Version
-	Operations        []*pb.Operation
+	// PendingReadBytes is the size of the large objects that the schedulers have yet to read for changes.
+	PendingReadBytes int64
+	Operations       []*pb.Operation
 	// inventoryBytes sums the sizes of those that list an inventory.
 	inventoryBytes int
 }

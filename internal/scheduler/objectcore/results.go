@@ -1,4 +1,4 @@
-package schedulercore
+package objectcore
 
 import (
 	"cmp"
@@ -6,8 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
@@ -27,86 +26,58 @@ const minRefusalCycles = 30
 // minInconclusiveCycles replaces it if the host has no visible object, which would tell a missing one from an outage.
 const minInconclusiveCycles = 1800
 
-// ObjectChecked answers Inspector.CheckObject, and takes ownership of the report.
-func (c *Core) ObjectChecked(report *pb.ObjectReport, now time.Duration) {
-	c.runningChecks.counts[c.runningChecks.byVersion[report.GetVersion()]]--
-	delete(c.runningChecks.byVersion, report.GetVersion())
-	report.Error = truncateMessage(report.GetError())
-	if l := c.leader; l != nil {
-		// Behind a batch's delay, a cycle could start the check again.
-		l.receiveObjectReport(report, now)
-		return
-	}
-	c.forwarder.objects = append(c.forwarder.objects, report)
-	c.accountReport(proto.Size(report), true, now)
-}
-
-func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration) {
-	version := l.state.Version(report.GetVersion())
-	if version.IsZero() || !version.IsLive() {
-		return
-	}
-	l.recordCheckPhase(version, now)
-	task := l.objects.getTask(version)
+// ReceiveReport takes ownership of the report for a live version. It returns whether the next step would start another check, or fail a change.
+func (t *Tracker) ReceiveReport(version placement.Version, report *pb.ObjectReport, now time.Duration) (needsCycle bool) {
+	task := t.getTask(version)
 	task.report, task.lastError, task.isReportedWrong, task.isAwaited = report, report.GetError(), false, false
-	l.objects.markDirty(task)
+	t.markDirty(task)
 	hasPassed := task.recordValidations(report)
 	if hasPassed {
-		l.objects.validated = append(l.objects.validated, version)
+		t.validated = append(t.validated, version)
 	}
 	isWrong, isPending := report.GetState() == catalog.ObjectWrong, version.Phase() == catalog.Pending
 	if isWrong || report.GetState() == catalog.ObjectUnchecked {
-		limit := maxRecheckDelays * l.settings.RepairDelay
+		limit := maxRecheckDelays * t.state.Settings().RepairDelay
 		if isPending {
-			limit = l.settings.SilenceTimeout()
+			limit = t.state.Settings().SilenceTimeout()
 		}
-		task.retryAt = now + computeBackoff(l.settings.Cycle, limit, task.failureCount)
+		task.retryAt = now + timeline.ComputeBackoff(t.state.Settings().Cycle, limit, task.failureCount)
 		task.failureCount++
 	} else {
 		task.refusedOperators = nil
 	}
 	if isWrong && isPending && !report.GetContentsWrong() {
-		task.refusalDeadline = cmp.Or(task.refusalDeadline, now+minRefusalCycles*l.settings.Cycle)
+		task.refusalDeadline = cmp.Or(task.refusalDeadline, now+minRefusalCycles*t.state.Settings().Cycle)
 		if now < task.refusalDeadline {
 			task.report, task.retryAt = nil, min(task.retryAt, task.refusalDeadline)
-			return
+			return false
 		}
 	} else {
 		task.refusalDeadline = 0
 	}
 	if !isPending || !report.GetInconclusive() {
 		task.inconclusiveDeadline = 0
-	} else if task.inconclusiveDeadline = cmp.Or(task.inconclusiveDeadline, now+minInconclusiveCycles*l.settings.Cycle); now >= task.inconclusiveDeadline {
+	} else if task.inconclusiveDeadline = cmp.Or(task.inconclusiveDeadline, now+minInconclusiveCycles*t.state.Settings().Cycle); now >= task.inconclusiveDeadline {
 		report.State = catalog.ObjectWrong
 	}
-	needsNextCheck := hasPassed && task.listMissingValidations(l.state) != 0 && !version.Change().IsBulk()
-	if isWrong && isPending || needsNextCheck || l.isAwaitingPublication(version) {
-		l.requestCycle(now)
-	}
+	needsNextCheck := hasPassed && task.listMissingValidations(t.state) != 0 && !version.Change().IsBulk()
+	return isWrong && isPending || needsNextCheck
 }
 
-// computeBackoff doubles initial failureCount times, up to limit.
-func computeBackoff(initial, limit time.Duration, failureCount int) time.Duration {
-	if initial > limit>>failureCount {
-		return limit
-	}
-	return initial << failureCount
-}
-
-func (l *leader) addObjectOperations(step *planner.Step) {
-	t := &l.objects
+// AddOperations adds the results since the last step, and starts the checks that are due.
+func (t *Tracker) AddOperations(step *planner.Step) {
 	dirty := t.dirty
 	t.dirty, t.reviewedAt = nil, step.Now
-	step.ValidatedVersions, t.validated, step.ExplainMissingValidation = t.validated, nil, l.explainMissingValidation
+	step.ValidatedVersions, t.validated, step.ExplainMissingValidation = t.validated, nil, t.explainMissingValidation
 	for _, task := range dirty {
 		task.isDirty, task.undoHashDeadline = false, cmp.Or(task.undoHashDeadline, step.Now+undoHashTimeout)
 		if t.tasks[task.version] != task {
 			continue
 		}
-		if task.report != nil && !step.IsFull() && !l.addObjectResult(step, task.version, task.report) {
+		if task.report != nil && !step.IsFull() && !t.addResult(step, task.version, task.report) {
 			task.report = nil
 		}
-		switch kind := l.getNeededCheck(task); {
+		switch kind := t.getNeededCheck(task); {
 		case task.report == nil && kind == checkNothing:
 			if task.version.Phase() != catalog.Pending {
 				delete(t.tasks, task.version)
@@ -117,11 +88,12 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 			task.isQueued[kind], t.queues[kind] = true, append(t.queues[kind], task)
 		}
 	}
-	l.startObjectChecks()
+	t.StartChecks()
+	step.PendingReadBytes = t.sumPendingReadBytes()
 }
 
-// addObjectResult reports whether the report is still needed, because the step may be fenced.
-func (l *leader) addObjectResult(step *planner.Step, version placement.Version, report *pb.ObjectReport) bool {
+// addResult reports whether the report is still needed, because the step may be fenced.
+func (t *Tracker) addResult(step *planner.Step, version placement.Version, report *pb.ObjectReport) bool {
 	result := report.GetState()
 	if schema := report.GetAcceptedSchema(); schema != nil && version.CanAcceptSchema(schema) {
 		step.Add(&pb.Operation{Kind: placement.OpAcceptSchema, Version: version.ID(), Schema: schema})
@@ -133,12 +105,12 @@ func (l *leader) addObjectResult(step *planner.Step, version placement.Version, 
 	}
 	isHashed := result == catalog.ObjectVerified || version.Phase() == catalog.Visible && len(report.GetRoot()) > 0
 	needsRoot := version.NeedsRoot() && (isHashed || result == catalog.ObjectPresent && version.HasRoot())
-	if needsRoot && !l.addRoot(step, version, report) {
+	if needsRoot && !t.addRoot(step, version, report) {
 		return true
 	}
 	switch {
 	case !version.IsLive() || result == version.Object() || result == catalog.ObjectUnchecked:
-	case result == catalog.ObjectPresent && (!version.AwaitsObjectCheck() || l.needsObjectHash(version)):
+	case result == catalog.ObjectPresent && (!version.AwaitsObjectCheck() || t.needsObjectHash(version)):
 		// Another scheduler has already checked the contents, or the size is not enough.
 	case result == catalog.ObjectWrong && version.Phase() == catalog.Pending && !version.Change().IsDecided():
 		message := fmt.Sprintf("chunk %d:%d: %s", version.Start(), version.End(), report.GetError())
@@ -156,7 +128,7 @@ func (l *leader) addObjectResult(step *planner.Step, version placement.Version, 
 }
 
 // addRoot sets the root and the format of version. It returns false if the call has to be repeated in a later cycle.
-func (l *leader) addRoot(step *planner.Step, version placement.Version, report *pb.ObjectReport) bool {
+func (t *Tracker) addRoot(step *planner.Step, version placement.Version, report *pb.ObjectReport) bool {
 	if report.GetFormat() == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE && !version.FindUndetectedFirstVersion().IsZero() {
 		return false
 	}
@@ -168,38 +140,38 @@ func (l *leader) addRoot(step *planner.Step, version placement.Version, report *
 	return true
 }
 
-// explainObject returns why the last check of the version's object failed, or "".
-func (l *leader) explainObject(version placement.Version) string {
-	task := l.objects.tasks[version]
+// ExplainVersion returns why the last check of the version's object failed, or "".
+func (t *Tracker) ExplainVersion(version placement.Version) string {
+	task := t.tasks[version]
 	if task == nil || task.lastError == "" {
 		return ""
 	}
 	return "a scheduler's check of the origin's object failed: " + task.lastError
 }
 
-// explainObjects returns the first such failure among a change's additions, or "".
-func (l *leader) explainObjects(change placement.Change) string {
+// ExplainChange returns the first such failure among a change's additions, or "".
+func (t *Tracker) ExplainChange(change placement.Change) string {
 	for _, version := range change.Adds() {
-		if reason := l.explainObject(version); reason != "" {
+		if reason := t.ExplainVersion(version); reason != "" {
 			return reason
 		}
 	}
 	return ""
 }
 
-// explainUnreadableObject describes the oldest pending version whose checks fail repeatedly, or returns "".
+// ExplainUnreadableObject describes the oldest pending version whose checks fail repeatedly, or returns "".
 // An ambiguous refusal fails no change, so an operator has to act on it.
-func (l *leader) explainUnreadableObject() string {
+func (t *Tracker) ExplainUnreadableObject() string {
 	const minFailureCount = 3
 	var oldest placement.Version
-	for version, task := range l.objects.tasks {
+	for version, task := range t.tasks {
 		isFailing := version.Phase() == catalog.Pending && task.lastError != "" && task.failureCount >= minFailureCount
-		if isFailing && (oldest.IsZero() || version.ID() < oldest.ID()) && l.getNeededCheck(task) != checkNothing {
+		if isFailing && (oldest.IsZero() || version.ID() < oldest.ID()) && t.getNeededCheck(task) != checkNothing {
 			oldest = version
 		}
 	}
 	if oldest.IsZero() {
 		return ""
 	}
-	return fmt.Sprintf("change %d stays pending until its object is readable, or it is cancelled: %s", oldest.Change().ID(), l.objects.tasks[oldest].lastError)
+	return fmt.Sprintf("change %d stays pending until its object is readable, or it is cancelled: %s", oldest.Change().ID(), t.tasks[oldest].lastError)
 }

@@ -1,4 +1,4 @@
-package schedulercore
+package objectcore
 
 import (
 	"slices"
@@ -18,11 +18,11 @@ const (
 	sampleIntervals = 4
 )
 
-func (l *leader) findReferences(version placement.Version) (references []*pb.ChunkSpec) {
+func (t *Tracker) findReferences(version placement.Version) (references []*pb.ChunkSpec) {
 	addChunk := func(chunk catalog.Version) {
-		references = appendReference(references, version, l.state.Version(chunk.ID()))
+		references = appendReference(references, version, t.state.Version(chunk.ID()))
 	}
-	if dataset := l.state.Dataset(version.Dataset().Name()); !dataset.IsZero() && dataset.VisibleChunks() > 0 {
+	if dataset := t.state.Dataset(version.Dataset().Name()); !dataset.IsZero() && dataset.VisibleChunks() > 0 {
 		addFirstChunk := func(from, to int64) {
 			for chunk := range dataset.IterateVisibleVersions(from, to) {
 				addChunk(chunk)
@@ -35,7 +35,7 @@ func (l *leader) findReferences(version placement.Version) (references []*pb.Chu
 			addFirstChunk(first.Start()+index*(last.End()/sampleIntervals-first.Start()/sampleIntervals), last.End())
 		}
 	}
-	for dataset := range l.state.Datasets() {
+	for dataset := range t.state.Datasets() {
 		if _, last := dataset.FindOuterVersions(); !last.IsZero() {
 			addChunk(last)
 		}

@@ -1,4 +1,4 @@
-package schedulercore
+package objectcore
 
 import (
 	"slices"
@@ -24,7 +24,7 @@ func ListCopies(version placement.Version) []Copy {
 	var connected, disconnected []Copy
 	addCopies := func(held placement.Version, offset int64) {
 		for replica := range held.Replicas() {
-			if !isCompleteCopy(replica) || !held.HasRoot() {
+			if !replica.IsComplete() || !held.HasRoot() {
 				continue
 			}
 			worker, copies := replica.Worker(), &disconnected

@@ -1,4 +1,4 @@
-package schedulercore
+package objectcore
 
 import (
 	"cmp"
@@ -80,8 +80,8 @@ func (c *TableCheck) confirmEqualHashes(references catalog.SchemaReferences, has
 }
 
 // describeTableCheck returns nil if the version needs none, or its format is not yet known.
-func (l *leader) describeTableCheck(task *objectTask) *TableCheck {
-	version, missing := task.version, task.listMissingValidations(l.state)&^validationOfSHA256
+func (t *Tracker) describeTableCheck(task *objectTask) *TableCheck {
+	version, missing := task.version, task.listMissingValidations(t.state)&^validationOfSHA256
 	if missing == 0 && !version.AwaitsSchemaCheck() || version.NeedsRoot() {
 		return nil
 	}
@@ -89,7 +89,7 @@ func (l *leader) describeTableCheck(task *objectTask) *TableCheck {
 	if hasRowSpans(version) {
 		check.ReadsJSONTables, check.ChecksRowSpans, check.RowSpans = false, true, version.ListRowSpans()
 	}
-	dataset := l.state.Catalog().DatasetByID(version.Dataset().ID())
+	dataset := t.state.Catalog().DatasetByID(version.Dataset().ID())
 	if version.AwaitsColumnCheck() {
 		check.RequireSchema(dataset, version.Start(), version.End(), false)
 	} else if hash := version.SchemaHash(); hash != 0 && !version.WasVisible() {
@@ -97,7 +97,7 @@ func (l *leader) describeTableCheck(task *objectTask) *TableCheck {
 	}
 	if version.NeedsRowCheck() {
 		adds, removes := version.ListConnectedVersions()
-		check.AddedChunks, check.RemovedChunks = DescribeVersions(adds), DescribeReferences(removes)
+		check.AddedChunks, check.RemovedChunks = describeVersions(adds), DescribeReferences(removes)
 	}
 	return check
 }
@@ -111,52 +111,52 @@ func mayNeedValidation(version placement.Version) bool {
 	return version.Phase() == catalog.Pending && (version.HasParts() || format.HasSchema(version.Format()) || version.NeedsRowCheck())
 }
 
-func (t *objectTask) listMissingValidations(state *placement.State) (needed validations) {
-	version := t.version
+func (task *objectTask) listMissingValidations(state *placement.State) (needed validations) {
+	version := task.version
 	if version.Phase() != catalog.Pending || version.Change().IsDecided() {
 		return 0
 	}
-	if version.HasParts() && !version.HasPublishedBytes() && !(version.HasPartClaims() && state.ArePartsReadFromObject(version)) {
+	if version.HasParts() && !version.HasPublishedBytes() && (!task.reliesOnPartClaims() || !state.ArePartsReadFromObject(version)) {
 		needed |= validationOfSHA256
 	}
 	if version.Format() == format.JSONLines && version.NeedsRowCheck() {
 		needed |= validationOfFooters
 	}
 	// The step that records a detected format can also decide the change.
-	if chunkFormat := cmp.Or(version.Format(), t.report.GetFormat()); format.HasSchema(chunkFormat) && !version.WasVisible() {
+	if chunkFormat := cmp.Or(version.Format(), task.report.GetFormat()); format.HasSchema(chunkFormat) && !version.WasVisible() {
 		needed |= validationOfFooters
 		for replica := range version.Replicas() {
 			// The release that added parts also added the format Zip.
-			t.hadEarlierRelease = t.hadEarlierRelease || !replica.Worker().SupportsParts()
+			task.hadEarlierRelease = task.hadEarlierRelease || !replica.Worker().SupportsParts()
 		}
-		if chunkFormat == format.Zip && (version.HasParts() || t.hadEarlierRelease) {
+		if chunkFormat == format.Zip && (version.HasParts() || task.hadEarlierRelease) {
 			needed |= validationOfJSONTables
 		}
 	}
-	return needed &^ t.passed
+	return needed &^ task.passed
 }
 
 // recordValidations reports whether report has passed a further one.
-func (t *objectTask) recordValidations(report *pb.ObjectReport) bool {
-	previous := t.passed
+func (task *objectTask) recordValidations(report *pb.ObjectReport) bool {
+	previous := task.passed
 	if report.GetFootersValid() {
-		t.passed |= validationOfFooters
+		task.passed |= validationOfFooters
 	}
 	if report.GetJsonTablesValid() {
-		t.passed |= validationOfJSONTables
+		task.passed |= validationOfJSONTables
 	}
 	if report.GetSha256Valid() {
-		t.passed |= validationOfSHA256
+		task.passed |= validationOfSHA256
 	}
-	return t.passed != previous
+	return task.passed != previous
 }
 
 // explainMissingValidation implements planner.Step.ExplainMissingValidation.
-func (l *leader) explainMissingValidation(version placement.Version) string {
+func (t *Tracker) explainMissingValidation(version placement.Version) string {
 	if mayNeedValidation(version) {
-		l.objects.getTask(version)
+		t.getTask(version)
 	}
-	if task := l.objects.tasks[version]; task != nil && task.listMissingValidations(l.state) != 0 {
+	if task := t.tasks[version]; task != nil && task.listMissingValidations(t.state) != 0 {
 		return "a scheduler has not yet validated its object in the origin"
 	}
 	return ""
