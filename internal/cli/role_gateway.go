@@ -60,15 +60,18 @@ After SIGTERM, /readyz fails. The gateway accepts queries until those that were 
 	trustedProxies := flags.StringSlice("trusted-proxy", nil, "`CIDR` or address of a proxy whose --client-header names the client, for limits and logs; repeatable")
 	flags.StringVar(&config.ClientHeader, "client-header", "", "`NAME` of the header in which a trusted proxy passes a client's address or ID (default "+gateway.DefaultClientHeader+")")
 	flags.BoolVar(&config.AccessLog, "access-log", false, "log each API request, with its client, result and size")
-	flags.IntVar(&config.MaxConcurrentQueries, "max-concurrent-queries", gateway.DefaultMaxConcurrentQueries, "run at most `N` queries; a further one that leaves the queue gets 429")
+	flags.IntVar(&config.MaxConcurrentQueries, "max-concurrent-queries", 0,
+		"run at most `N` queries; a further one that leaves the queue gets 429 (default 4096, or what --memory-limit allows)")
 	addParsedFlag(flags, &config.MaxQueryBodySize, parsePositiveSize, "max-query-body", "",
 		"`SIZE` limit on the body of a POST query (default "+strconv.Itoa(gateway.DefaultMaxQueryBodySize>>20)+"MiB)")
 	flags.IntVar(&config.MaxIdleConnections, "max-idle-connections", router.DefaultMaxIdleConnections, "keep at most `N` idle connections to workers")
 	addParsedFlag(flags, &config.CacheSize, parseCacheSize, "cache-size", "",
-		"`SIZE` of the cache of verified blocks; 0 turns it off (default 256MiB)")
+		"`SIZE` of the part of --memory-limit that caches verified data; 0 turns it off (default: a sixteenth)")
+	addParsedFlag(flags, &config.MemoryLimit, parsePositiveSize, "memory-limit", "",
+		"`SIZE` of the most memory to use, at least 1GiB; less than the default admits fewer clients (default 8GiB)")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
-		config.Logger = logger
+		config.Logger, config.LimitHeap = logger, runtimetuner.LimitMemory
 		for _, text := range *trustedProxies {
 			network, err := parseNetwork(strings.TrimSpace(text))
 			if err != nil {

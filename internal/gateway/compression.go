@@ -9,8 +9,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-
-	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 )
 
 const (
@@ -22,8 +20,6 @@ const (
 	// maxPooledOutputSize exceeds the output for one copyBuffer.
 	maxPooledOutputSize = 256 << 10
 )
-
-var compressionScope = memorybudget.Scope{Description: "compression", Limit: 256 << 20}
 
 // coding is a content coding, with its idle compressors.
 type coding struct {
@@ -112,7 +108,7 @@ func (e *exchange) startCompression() {
 		return
 	}
 	chosen := chooseCoding(accepted, e.server.config.isLocalClient(e.request))
-	if chosen == nil || e.server.memory.AddBytes(listScopes(compressionScope, e.client), compressorMemory) != nil {
+	if chosen == nil || e.server.memory.AddBytes(listScopes(e.server.shares.compression, e.client), compressorMemory) != nil {
 		return
 	}
 	e.compressor = chosen.compressors.Get().(*compressor)
@@ -139,5 +135,5 @@ func (e *exchange) releaseCompressor() {
 	}
 	e.compressor.coding.compressors.Put(e.compressor)
 	e.compressor = nil
-	e.server.memory.RemoveBytes(listScopes(compressionScope, e.client), compressorMemory)
+	e.server.memory.RemoveBytes(listScopes(e.server.shares.compression, e.client), compressorMemory)
 }

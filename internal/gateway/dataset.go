@@ -128,7 +128,7 @@ func (e *exchange) describeSchema(chunk *router.Chunk) (*chunkSchema, error) {
 func (e *exchange) readColumns(file *io.SectionReader) (format.Schema, error) {
 	columns, err := format.ReadSchema(file, format.Parquet)
 	if size := columns.EstimateSize(); size > format.MaxCachedSchemaSize && !e.TryResizeBuffer(0, schemaMemoryFactor*size) {
-		return nil, newMemoryProblem(bufferScope)
+		return nil, newMemoryProblem(e.server.shares.buffers)
 	}
 	return columns, err
 }

@@ -70,7 +70,7 @@ type exchange struct {
 	queueDeadline time.Time
 	// firstVersion is the parameter of admitRead.
 	firstVersion uint64
-	// bufferBytes is reserved in bufferScope.
+	// bufferBytes is reserved in shares.buffers.
 	bufferBytes int
 
 	status     int
@@ -124,7 +124,7 @@ func (e *exchange) releaseSlots() {
 		e.releaseSnapshot()
 	}
 	if e.bufferBytes > 0 {
-		e.server.memory.RemoveBytes(listScopes(bufferScope, e.client), e.bufferBytes)
+		e.server.memory.RemoveBytes(listScopes(e.server.shares.buffers, e.client), e.bufferBytes)
 	}
 	if e.compressor != nil {
 		e.releaseCompressor()

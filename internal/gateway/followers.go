@@ -20,8 +20,6 @@ const (
 	maxHoldTime = 45 * time.Second
 	// staleCheckInterval is how soon the followers of a stale gateway can fail over.
 	staleCheckInterval = time.Second
-	// maxFollowerCount leaves connections for other queries.
-	maxFollowerCount = httpserver.DefaultMaxConnections * 3 / 4
 )
 
 // followers are the requests that wait for a change. One goroutine for each dataset
@@ -51,8 +49,8 @@ type datasetWatch struct {
 	lastAnswer atomic.Pointer[encodedFeed]
 }
 
-func newFollowers(chunkRouter *router.Router) *followers {
-	f := &followers{router: chunkRouter, slots: httpserver.NewClientLimit(maxFollowerCount), watches: map[string]*datasetWatch{}}
+func newFollowers(chunkRouter *router.Router, maxCount int) *followers {
+	f := &followers{router: chunkRouter, slots: httpserver.NewClientLimit(maxCount), watches: map[string]*datasetWatch{}}
 	f.builders = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	f.drained, f.drain = context.WithCancel(context.Background())
 	return f
@@ -129,10 +127,10 @@ func (e *exchange) awaitChanges(since feedCursor, wait time.Duration) (encodedFe
 	e.slot.RecordProgress()
 	e.releaseAdmission()
 	if !all.slots.Acquire(e.client) {
-		return encodedFeed{}, newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d waiting requests", maxFollowerCount)
+		return encodedFeed{}, newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d waiting requests", e.server.shares.followerCount)
 	}
 	defer all.slots.Release(e.client)
-	if err := e.moveRequestMemory(followerScope); err != nil {
+	if err := e.moveRequestMemory(e.server.shares.followers); err != nil {
 		return encodedFeed{}, err
 	}
 	all.count.Add(1)

@@ -80,7 +80,7 @@ type Config struct {
 	// tens of megabytes a second; set it to meter clients (journal/client-identity.md).
 	AccessLog bool
 	// MaxConcurrentQueries is the number of API requests above which one gets 429.
-	// Zero selects DefaultMaxConcurrentQueries.
+	// Zero selects DefaultMaxConcurrentQueries, or as many as MemoryLimit allows.
 	MaxConcurrentQueries int
 	// QueueTimeout limits the wait of a query for its start. Zero selects DefaultQueueTimeout.
 	QueueTimeout time.Duration
@@ -91,7 +91,11 @@ type Config struct {
 	// MaxIdleConnections limits the pool of connections to workers. Zero selects
 	// router.DefaultMaxIdleConnections.
 	MaxIdleConnections int
-	// CacheSize is that of router.Config.
+	// MemoryLimit, in bytes, sizes every limit on memory. Zero selects DefaultMemoryLimit, adjusted for CacheSize.
+	MemoryLimit int64
+	// LimitHeap, if not nil, receives the resulting MemoryLimit, to pass it on to the garbage collector.
+	LimitHeap func(memoryLimit int64)
+	// CacheSize is the part of MemoryLimit for verified blocks. Zero selects a sixteenth, and router.NoCache none.
 	CacheSize int64
 	// Profiling adds /debug/pprof/ to MetricsAddress; see httpserver.Monitoring.
 	Profiling bool
@@ -102,7 +106,6 @@ type Config struct {
 // applyDefaults also validates the values.
 func (c *Config) applyDefaults() error {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.MaxConcurrentQueries = cmp.Or(c.MaxConcurrentQueries, DefaultMaxConcurrentQueries)
 	c.MaxQueryBodySize = cmp.Or(c.MaxQueryBodySize, DefaultMaxQueryBodySize)
 	c.PublicURL = strings.TrimRight(c.PublicURL, "/")
 	c.CORSOrigin = strings.TrimRight(c.CORSOrigin, "/")
@@ -158,8 +161,16 @@ func Run(ctx context.Context, config Config) error {
 	if config.Listener != nil {
 		defer config.Listener.Close()
 	}
+	shares, err := config.applyMemoryDefaults()
+	if err != nil {
+		return err
+	}
+	config.MaxConcurrentQueries = cmp.Or(config.MaxConcurrentQueries, shares.queryCount)
 	if err := config.applyDefaults(); err != nil {
 		return err
+	}
+	if config.LimitHeap != nil {
+		config.LimitHeap(config.MemoryLimit)
 	}
 	var clientTLS *tls.Config
 	certificate := &certificateFiles{certificatePath: config.TLSCertificateFile, keyPath: config.TLSKeyFile}
@@ -185,14 +196,14 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("client listener: %w", err)
 		}
 	}
-	api := newServer(config, chunkRouter, gate, registry)
+	api := newServer(config, shares, chunkRouter, gate, registry)
 	privateMonitoring := httpserver.Monitoring{Registry: registry, CheckReady: api.checkReady, Profiling: config.Profiling}
 	publicMonitoring := httpserver.Monitoring{CheckReady: api.checkReady}
 	if config.PublicMetrics || httpserver.IsLoopback(listener.Addr().String()) {
 		publicMonitoring.Registry = registry
 	}
 	serverConfig := httpserver.Config{
-		Handler: api.buildHandler(publicMonitoring), TLS: clientTLS, FastPath: true,
+		Handler: api.buildHandler(publicMonitoring), TLS: clientTLS, FastPath: true, MaxConnections: shares.connectionCount,
 		IdleTimeout: config.IdleTimeout, GetShutdownTimeout: api.getQueryTimeout, Logger: config.Logger,
 	}
 	config.Logger.Info("listening for clients", "address", listener.Addr().String(), "tls", clientTLS != nil)

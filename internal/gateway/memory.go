@@ -30,16 +30,6 @@ const (
 	shortResponseTimeout = 10 * time.Second
 )
 
-var (
-	requestScope = memorybudget.Scope{Description: "requests", Limit: 256 << 20}
-	// followerScope takes over the requests that wait for a change. It holds maxFollowerCount ordinary ones.
-	followerScope = memorybudget.Scope{Description: "waiting requests", Limit: 512 << 20}
-	// refusalScope has the requests that requestScope refuses, until their error is sent.
-	refusalScope = memorybudget.Scope{Description: "refusals", Limit: 16 << 20}
-	// bufferScope has long rows, parsed filters and the bodies of engine queries.
-	bufferScope = memorybudget.Scope{Description: "buffers", Limit: 256 << 20}
-)
-
 // listScopes gives one client 75% of what the others leave of total, because it may be a load balancer.
 func listScopes(total memorybudget.Scope, client httpserver.Client) []memorybudget.Scope {
 	return []memorybudget.Scope{{Description: total.Description + " of " + netip.Addr(client).String(), Limit: total.Limit, MaxHeldPerFree: 3}, total}
@@ -71,13 +61,13 @@ func (s *server) limitRequests(next http.Handler) http.Handler {
 			return
 		}
 		client, size := s.config.identifyClient(request), requestMemory+headerCopyCount*headerSize
-		if scopes := listScopes(requestScope, client); s.memory.AddBytes(scopes, size) == nil {
+		if scopes := listScopes(s.shares.requests, client); s.memory.AddBytes(scopes, size) == nil {
 			reservation := &requestReservation{scopes, size}
 			defer func() { s.memory.RemoveBytes(reservation.scopes, size) }()
 			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), requestReservationKey{}, reservation)))
-		} else if scopes := listScopes(refusalScope, client); s.memory.AddBytes(scopes, size) == nil {
+		} else if scopes := listScopes(s.shares.refusals, client); s.memory.AddBytes(scopes, size) == nil {
 			defer s.memory.RemoveBytes(scopes, size)
-			newMemoryProblem(requestScope).write(writer)
+			newMemoryProblem(s.shares.requests).write(writer)
 		} else {
 			panic(http.ErrAbortHandler)
 		}
@@ -116,7 +106,7 @@ func newMemoryProblem(total memorybudget.Scope) *problem {
 // TryResizeBuffer implements memorybudget.Account. releaseSlots frees what remains.
 func (e *exchange) TryResizeBuffer(oldSize, newSize int) bool {
 	growth := max(newSize, maxUnreservedBufferSize) - max(oldSize, maxUnreservedBufferSize)
-	if growth != 0 && e.server.memory.AddBytes(listScopes(bufferScope, e.client), growth) != nil {
+	if growth != 0 && e.server.memory.AddBytes(listScopes(e.server.shares.buffers, e.client), growth) != nil {
 		return false
 	}
 	e.bufferBytes += growth
@@ -130,7 +120,7 @@ func (e *exchange) reserveQueuedBuffer(size int) error {
 		return nil
 	}
 	e.queueDeadline = time.Now().Add(e.server.config.QueueTimeout)
-	queue, share := e.server.memory.GetQueue(bufferScope), listScopes(bufferScope, e.client)[0]
+	queue, share := e.server.memory.GetQueue(e.server.shares.buffers), listScopes(e.server.shares.buffers, e.client)[0]
 	ticket := queue.AddWaiter(share, 0)
 	defer queue.RemoveWaiter(ticket)
 	for {
@@ -142,7 +132,7 @@ func (e *exchange) reserveQueuedBuffer(size int) error {
 			return e.ResizeBuffer(probedSize, size)
 		}
 		if time.Now().After(e.queueDeadline) || !ctxtime.Sleep(e.request.Context(), memoryPollInterval) {
-			return newMemoryProblem(bufferScope)
+			return newMemoryProblem(e.server.shares.buffers)
 		}
 	}
 }
@@ -162,5 +152,5 @@ func (e *exchange) ResizeBuffer(oldSize, newSize int) error {
 			previousCount, deadline = count, time.Now().Add(min(startedMemoryTimeout, time.Until(e.query.Deadline())))
 		}
 	}
-	return newMemoryProblem(bufferScope)
+	return newMemoryProblem(e.server.shares.buffers)
 }

@@ -16,11 +16,11 @@ func TestFilterOvertakesAWaiterOnlyWhileMemoryRemainsForIt(t *testing.T) {
 	require.Less(t, scan.EstimateFilterMemory("key:0"+strings.Repeat(",0", 16<<10)), overtakingMargin)
 	const size = 1 << 20
 	// Without a queue timeout, a request that has to wait is refused.
-	s := &server{}
+	s := &server{shares: newMemoryShares(1)}
 	newExchange := func() *exchange {
 		return &exchange{server: s, request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)}
 	}
-	s.memory.GetQueue(bufferScope).AddWaiter(listScopes(bufferScope, newExchange().client)[0], 0)
+	s.memory.GetQueue(s.shares.buffers).AddWaiter(listScopes(s.shares.buffers, newExchange().client)[0], 0)
 	admittedCount := 0
 	for newExchange().reserveQueuedBuffer(size) == nil {
 		admittedCount++

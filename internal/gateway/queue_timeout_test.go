@@ -19,7 +19,7 @@ func TestWaitForFilterMemoryCountsTowardTheQueueTimeout(t *testing.T) {
 		const queueTimeout, size = 15 * time.Second, 1 << 20
 		ctx, cancel := context.WithTimeout(t.Context(), 2*queueTimeout)
 		defer cancel()
-		s := &server{config: Config{QueueTimeout: queueTimeout}, gate: admission.NewGate(1, queueTimeout)}
+		s := &server{shares: newMemoryShares(1), config: Config{QueueTimeout: queueTimeout}, gate: admission.NewGate(1, queueTimeout)}
 		newExchange := func() *exchange {
 			return &exchange{server: s, request: httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)}
 		}

@@ -35,7 +35,7 @@ func (w *unreadWriter) Write([]byte) (int, error) {
 
 func TestUnreadErrorsAreLimitedInNumberAndTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler := newServer(Config{}, nil, admission.NewGate(1, DefaultQueueTimeout), prometheus.NewRegistry()).buildHandler(httpserver.Monitoring{})
+		handler := newServer(Config{}, newMemoryShares(1), nil, admission.NewGate(1, DefaultQueueTimeout), prometheus.NewRegistry()).buildHandler(httpserver.Monitoring{})
 		path := "/" + strings.Repeat("&", 16000)
 		var runningCount atomic.Int64
 		startRequest := func(address string) (status int) {

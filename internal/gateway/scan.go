@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/scan"
@@ -20,11 +19,6 @@ import (
 
 // problemSeparator precedes the problem document at the end of an aborted scan. JSON text cannot contain it.
 const problemSeparator = "\x1e"
-
-var (
-	scanScope          = memorybudget.Scope{Description: "scans", Limit: 768 << 20}
-	scanReadAheadScope = memorybudget.Scope{Description: "the read-ahead of scans", Limit: 256 << 20}
-)
 
 // repeatableCodes are the failures that a resumed scan would meet again.
 var repeatableCodes = []code{codeUnknownField, codeWrongType, codeUnknownTable, codeUnsupportedData, codeScanLimit}
@@ -107,7 +101,7 @@ func (q *rowsQuery) scanRows(dataset *router.Dataset, keys keyRange) error {
 	request := scan.Request{
 		Resources: scan.Resources{
 			Processors: e.server.scanProcessors, Budget: &e.server.memory, MaxCPUTime: e.server.config.MaxScanTime, Client: netip.Addr(e.client).String(),
-			RequiredScopes: listScopes(scanScope, e.client), ReadAheadScopes: listScopes(scanReadAheadScope, e.client),
+			RequiredScopes: listScopes(e.server.shares.scans, e.client), ReadAheadScopes: listScopes(e.server.shares.scanReadAhead, e.client),
 		},
 		Filter: filter, From: keys.Start, To: keys.End, KeyField: keyField, QueuedTime: time.Since(queuedAt), Limit: q.limit,
 		Chunks: func(yield func(scan.Chunk) bool) {
@@ -176,13 +170,14 @@ func (e *exchange) openScanSource(ctx context.Context, chunk *router.Chunk) (sca
 	case err != nil:
 		return scan.Source{}, err
 	case chunk.Format == format.Parquet:
-		return scan.Source{File: file, IsParquet: true}, nil
+		return scan.Source{File: file, IsParquet: true, Footers: footerCache{e.query, chunk, ""}}, nil
 	case chunk.Format == format.Zip:
 		table, err := e.findTable(ctx, chunk, e.parameters.Get(tableParameter))
 		if err == nil {
 			err = e.verifyTable(ctx, chunk, table)
 		}
-		return scan.Source{File: table.Open(file), IsParquet: table.Format == format.Parquet}, err
+		footers := footerCache{e.query, chunk, table.Name}
+		return scan.Source{File: table.Open(file), IsParquet: table.Format == format.Parquet, Footers: footers}, err
 	}
 	return scan.Source{File: file, OpenRows: func(ctx context.Context, from, to int64) (io.ReadCloser, error) {
 		reader, err := e.query.OpenRows(ctx, chunk, from, to)

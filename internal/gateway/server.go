@@ -13,6 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/scan"
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
+	"github.com/fathom-archive/chunksched/internal/routing/blockcache"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -51,13 +52,14 @@ type server struct {
 	queryCount     atomic.Int64
 	querySlots     *httpserver.ClientLimit
 	memory         memorybudget.Budget
-	directories    *directoryCache
+	shares         memoryShares
+	directories    *blockcache.Cache
 	verifiedTables *verifiedTableSet
 	schemas        *schemaCache
 	schemaReads    schemaReadLocks
 	followers      *followers
 	scanProcessors *scan.Processors
-	// delayedBufferCount counts the reservations in bufferScope that have succeeded after a wait.
+	// delayedBufferCount counts the reservations in shares.buffers that have succeeded after a wait.
 	delayedBufferCount atomic.Int64
 	gate               *admission.Gate
 	isDraining         atomic.Bool
@@ -69,10 +71,11 @@ type server struct {
 	ignoredIndexLog rate.Sometimes
 }
 
-func newServer(config Config, chunkRouter *router.Router, gate *admission.Gate, registry prometheus.Registerer) *server {
-	s := &server{config: config, router: chunkRouter, gate: gate, directories: newDirectoryCache(), verifiedTables: newVerifiedTableSet(), failureLog: rate.Sometimes{Interval: time.Second}}
-	s.schemas, s.followers, s.scanProcessors = newSchemaCache(), newFollowers(chunkRouter), scan.NewProcessors(runtime.GOMAXPROCS(0))
+func newServer(config Config, shares memoryShares, chunkRouter *router.Router, gate *admission.Gate, registry prometheus.Registerer) *server {
+	s := &server{config: config, router: chunkRouter, gate: gate, shares: shares, verifiedTables: newVerifiedTableSet(), failureLog: rate.Sometimes{Interval: time.Second}}
+	s.schemas, s.followers, s.scanProcessors = newSchemaCache(), newFollowers(chunkRouter, shares.followerCount), scan.NewProcessors(runtime.GOMAXPROCS(0))
 	s.proxyLog.Interval, s.ignoredIndexLog.Interval = time.Minute, time.Minute
+	s.directories = blockcache.New(directoryCacheSize)
 	s.querySlots = httpserver.NewClientLimit(config.MaxConcurrentQueries)
 	s.metrics = newMetrics(registry, &s.queryCount, &s.followers.count, gate)
 	return s

@@ -10,18 +10,19 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/routing/blockcache"
 	"github.com/fathom-archive/chunksched/router"
 )
 
-// maxCachedDirectories take about 10 MiB with three tables each, and at most 250 MiB.
-const maxCachedDirectories = 1 << 15
+// maxCachedChecksums take about 5 MiB.
+const maxCachedChecksums = 1 << 15
 
-// directoryCache holds the tables of ZIP chunks by root. The root is a hash of the bytes, so an entry is never out of date.
-type directoryCache = lru.Cache[[32]byte, []format.Table]
+// directoryCacheSize holds about 25,000 directories of three tables. They are apart from the blocks, because each read
+// of a table needs its directory, also without that cache.
+const directoryCacheSize = 32 << 20
 
-func newDirectoryCache() *directoryCache {
-	cache, _ := lru.New[[32]byte, []format.Table](maxCachedDirectories) // The size is positive.
-	return cache
+func getDirectoryKey(chunk *router.Chunk) blockcache.ValueKey {
+	return blockcache.ValueKey{Version: chunk.Version, Root: chunk.Root}
 }
 
 // maxDownloadedTableSize is the largest table that a gateway reads whole at once, which takes about
@@ -41,7 +42,7 @@ type verifiedTableSet struct {
 }
 
 func newVerifiedTableSet() *verifiedTableSet {
-	checksums, _ := lru.New[tableIdentity, format.RunningChecksum](maxCachedDirectories) // The size is positive.
+	checksums, _ := lru.New[tableIdentity, format.RunningChecksum](maxCachedChecksums) // The size is positive.
 	return &verifiedTableSet{checksums: checksums}
 }
 
@@ -92,7 +93,7 @@ func (e *exchange) verifyTable(ctx context.Context, chunk *router.Chunk, table f
 
 // listTables reads the directory of a ZIP chunk from a worker, unless it is cached. It is safe for concurrent use.
 func (e *exchange) listTables(ctx context.Context, chunk *router.Chunk) ([]format.Table, error) {
-	if tables, isCached := e.server.directories.Get(chunk.Root); isCached {
+	if tables, isCached := e.server.directories.GetValue(getDirectoryKey(chunk)).([]format.Table); isCached {
 		return tables, nil
 	}
 	file, err := e.query.NewSectionReader(ctx, chunk)
@@ -101,7 +102,8 @@ func (e *exchange) listTables(ctx context.Context, chunk *router.Chunk) ([]forma
 	}
 	tables, err := format.ListPublishedTables(file)
 	if err == nil {
-		e.server.directories.Add(chunk.Root, tables)
+		const maxTableEntrySize = 256
+		e.server.directories.AddValue(getDirectoryKey(chunk), tables, int64(cap(tables))*maxTableEntrySize)
 	}
 	return tables, err
 }

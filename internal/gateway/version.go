@@ -88,7 +88,7 @@ func serveVersion(e *exchange) error {
 
 // findTableFile admits the query only if it has to read the directory, so that the size of the answer selects its class.
 func (e *exchange) findTableFile(chunk *router.Chunk, fileName string) (format.Table, error) {
-	if !e.server.directories.Contains(chunk.Root) {
+	if e.server.directories.GetValue(getDirectoryKey(chunk)) == nil {
 		if err := e.admitRead(admission.ClassSmall, chunk.Version); err != nil {
 			return format.Table{}, err
 		}

@@ -1,5 +1,10 @@
 package runtimetuner
 
+import (
+	"os"
+	"runtime/debug"
+)
+
 // minHeapGrowth makes collections eight times rarer than the runtime's minimum of 4 MB does.
 const minHeapGrowth = 32 << 20
 
@@ -10,5 +15,14 @@ var ballast []byte
 func RaiseMinimumHeap() {
 	if ballast == nil {
 		ballast = make([]byte, minHeapGrowth)
+	}
+}
+
+// LimitMemory makes the collector keep the process below limit bytes, as far as live data allows. GOMEMLIMIT overrides it.
+func LimitMemory(limit int64) {
+	// The runtime does not count the program's own pages.
+	const programSize = 96 << 20
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(limit - programSize)
 	}
 }

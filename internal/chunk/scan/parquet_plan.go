@@ -3,7 +3,6 @@ package scan
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"io"
 	"math"
 	"slices"
@@ -47,8 +46,8 @@ func (r tailReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return bytes.NewReader(r.tail).ReadAt(buffer, offset-r.tailOffset)
 }
 
-func planParquet(j *job, file *io.SectionReader) ([]task, error) {
-	p, schema, err := openParquet(j, file)
+func planParquet(j *job, file *io.SectionReader, footers FooterCache) ([]task, error) {
+	p, schema, err := openParquet(j, file, footers)
 	if err != nil {
 		return nil, err
 	}
@@ -133,35 +132,6 @@ func (p *parquetFile) listGroups(j *job) (groups []*groupPlan, err error) {
 		err = p.readKeyBounds(j, unbounded)
 	}
 	return groups, err
-}
-
-func openParquet(j *job, file *io.SectionReader) (*parquetFile, format.SchemaNode, error) {
-	tailOffset := max(file.Size()-tailSize, 0)
-	// Unlike a result of allocateBytes, the tail outlasts the job.
-	err := j.addMemory(int(file.Size() - tailOffset))
-	if err != nil {
-		return nil, format.SchemaNode{}, err
-	}
-	tail := make([]byte, file.Size()-tailOffset)
-	if err := j.readRanges(file, byteRead{tail, tailOffset}); err != nil {
-		return nil, format.SchemaNode{}, err
-	}
-	p := &parquetFile{file: io.NewSectionReader(tailReader{file, tail, tailOffset}, 0, file.Size())}
-	offset, size, err := format.LocateFooter(tail, file.Size())
-	if err == nil {
-		err = j.addMemory(footerExpansion * int(size))
-	}
-	var schema format.SchemaNode
-	if err == nil {
-		footer := make([]byte, size)
-		if err = j.readRanges(p.file, byteRead{footer, offset}); err == nil {
-			p.footer, schema, err = format.DecodeFooterAndSchema(footer)
-		}
-	}
-	if errors.Is(err, format.ErrInvalidParquet) {
-		err = newError(ErrUnsupported, "%v", err)
-	}
-	return p, schema, err
 }
 
 func (p *parquetFile) resolveFilter(schema format.SchemaNode, filter Filter, keyField string) error {

@@ -41,6 +41,8 @@ type Chunk struct {
 type Source struct {
 	File      *io.SectionReader
 	IsParquet bool
+	// Footers, if not nil, keeps the decoded footer of a Parquet file for later scans.
+	Footers FooterCache
 	// OpenRows, if not nil, replaces the reads of a JSON Lines file. It returns the rows with keys in [from, to).
 	OpenRows func(ctx context.Context, from, to int64) (io.ReadCloser, error)
 }
@@ -266,7 +268,7 @@ func planPages(j *job) ([]task, error) {
 	case err != nil:
 		return nil, err
 	case source.IsParquet:
-		return planParquet(j, source.File)
+		return planParquet(j, source.File, source.Footers)
 	}
 	return planJSONLines(j, source)
 }

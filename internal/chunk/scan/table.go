@@ -49,7 +49,7 @@ func openLocalTable(ctx context.Context, resources Resources, source Source, key
 		if !source.IsParquet {
 			return nil
 		}
-		p, schema, err := openParquet(j, source.File)
+		p, schema, err := openParquet(j, source.File, source.Footers)
 		if t.parquet = p; err != nil || !p.hasRows() {
 			return err
 		}

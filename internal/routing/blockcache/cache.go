@@ -1,7 +1,7 @@
 // Package blockcache keeps verified bytes and rows of chunks in memory, and lets concurrent readers share the
 // fetches of what it lacks. journal/block-cache.md explains the design.
 //
-// A block is any range of up to maxBlockSize bytes that a fetch has returned, so a miss requests no more than its
+// A block is any range of up to maxBlockSize bytes that a fetch has returned, so a lone miss requests only what its
 // reader needs. Blocks are immutable, and their Key has the root that proved them, so none is ever out of date. The
 // caller decides whether a query may read that root at all.
 package blockcache

@@ -336,3 +336,29 @@ func TestStalledReadersStayWithinCapacity(t *testing.T) {
 		requireIdle(t, cache)
 	})
 }
+
+func TestAdjacentSmallReadsAreCoalescedAndDistantOnesAreNot(t *testing.T) {
+	for stride, expected := range map[int64]struct{ maxOpenCount, maxSentCount int64 }{
+		3000: {20, 1000*3000 + maxShareDistance}, 20_000: {1000, 1000 * 2000},
+	} {
+		for _, isConcurrent := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				cache, o := New(1<<30), newBytesObject(20<<20)
+				o.latency = time.Second
+				var readers sync.WaitGroup
+				for index := range int64(1000) {
+					readers.Go(func() {
+						assert.NoError(t, o.checkRange(t.Context(), cache, index*stride, index*stride+2000, time.Hour))
+					})
+					if synctest.Wait(); !isConcurrent {
+						readers.Wait()
+					}
+				}
+				readers.Wait()
+				requireIdle(t, cache)
+				assert.LessOrEqual(t, o.openCount.Load(), expected.maxOpenCount)
+				assert.LessOrEqual(t, o.sentCount.Load(), expected.maxSentCount)
+			})
+		}
+	}
+}

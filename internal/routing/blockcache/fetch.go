@@ -33,8 +33,10 @@ type fetch struct {
 	source Source
 	// number orders the fetches of a cache by their start.
 	number int64
-	end    int64
-	cancel context.CancelFunc
+	keyRange
+	// isWidened means that it has bytes for later readers. It then counts as its own reader, and never pauses.
+	isWidened bool
+	cancel    context.CancelFunc
 	// demand holds a token if a reader needs the next block.
 	demand chan struct{}
 
@@ -52,17 +54,21 @@ type fetch struct {
 }
 
 // startFetch returns nil if the memory is in use. It requires the mutex.
-func (c *Cache) startFetch(request *Request, start, end int64) *fetch {
+func (c *Cache) startFetch(request *Request, needed keyRange) *fetch {
 	if !c.tryFreeMemory(fetchMemory) {
 		return nil
 	}
 	c.reservedSize += fetchMemory
 	c.fetchCount++
+	fetched := c.objects[request.Key].widenRange(needed)
 	f := &fetch{
-		cache: c, object: c.obtainObject(request.Key), source: request.Source, number: c.fetchCount, end: end,
-		demand: make(chan struct{}, 1), next: position{key: start}, reservedSize: fetchMemory,
+		cache: c, object: c.obtainObject(request.Key), source: request.Source, number: c.fetchCount, keyRange: fetched,
+		demand: make(chan struct{}, 1), next: position{key: fetched.start}, reservedSize: fetchMemory,
 	}
-	f.object.fetches = append(f.object.fetches, f)
+	if f.isWidened = fetched != needed; f.isWidened {
+		f.readerCount++
+	}
+	f.object.fetches, f.object.latestRange = append(f.object.fetches, f), fetched
 	var ctx context.Context
 	ctx, f.cancel = context.WithCancel(memorybudget.WithAccount(context.Background(), f))
 	go func() { f.finishFetch(f.transferBlocks(ctx)) }()
@@ -189,6 +195,9 @@ func (f *fetch) addBlock(data []byte, end position, workerName string) error {
 	case <-f.demand:
 	default:
 	}
+	if f.isWidened {
+		f.requestNextBlock()
+	}
 	f.wakeReaders()
 	return nil
 }
@@ -199,6 +208,9 @@ func (f *fetch) finishFetch(err error) {
 	defer f.cache.mutex.Unlock()
 	f.cache.reservedSize -= f.reservedSize
 	f.err = err
+	if f.isWidened {
+		f.removeReader()
+	}
 	f.unlistFetch()
 	f.wakeReaders()
 }

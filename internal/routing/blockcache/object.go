@@ -27,6 +27,8 @@ type object struct {
 	// blocks may overlap, but none contains another. So their ends are in the order of their starts.
 	blocks  *btree.BTreeG[indexedBlock]
 	fetches []*fetch
+	// latestRange is that of the latest fetch.
+	latestRange keyRange
 }
 
 type indexedBlock struct {

@@ -245,7 +245,7 @@ func (r *Reader) attachToFetch(gap position) error {
 	end := cached.findLastGapEnd(gap, r.getEnd()).roundUp()
 	r.fetch = cached.findFetch(&r.request, gap, end)
 	if r.isOwner = r.fetch == nil; r.isOwner {
-		if r.fetch = c.startFetch(&r.request, gap.key, end); r.fetch == nil {
+		if r.fetch = c.startFetch(&r.request, keyRange{gap.key, end}); r.fetch == nil {
 			return errNoMemory
 		}
 	}
