@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -100,5 +101,41 @@ func TestSchedulersConvertNothingUntilTwoThirdsOfTheWorkersAreUpgraded(t *testin
 	c.waitForNewestCommandVersion()
 	c.replaceGateways(load, c.dev)
 	c.publishCorrection(c.workspace)
+	load.stop()
+}
+
+func TestCopiesOfARefusedWorkerAreDrainedAndNotRepaired(t *testing.T) {
+	c := startClusterOfLastRelease(t, "--set", "heartbeat_interval=500ms,repair_delay=10s")
+	c.appendChunks(4)
+	refused := c.dev.getNode(c.release.listChunks()[0].Replicas[0].Worker)
+	load := startQueryLoad(t, c.dev.getNode("gateway-1"))
+	for _, target := range c.dev.getNodes("origin", "worker") {
+		if target.Name != refused.Name {
+			c.replaceNodes(load, target)
+		}
+	}
+	c.replaceNodes(load, c.dev.getSchedulers()...)
+	c.replaceGateways(load, c.dev)
+	c.waitForNodeLog(refused.Name, "upgrade it before its copies are replaced")
+
+	type workerStatus struct {
+		Name, Liveness string
+		Draining       bool
+	}
+	getRefusedStatus := func() workerStatus {
+		workers := runJSONCommand[struct{ Workers []workerStatus }](c.workspace, "node list").Workers
+		return workers[slices.IndexFunc(workers, func(worker workerStatus) bool { return worker.Name == refused.Name })]
+	}
+	waitUntil(t, "its copies are replaced", func() bool {
+		// It may die once it has no listed copy, so its liveness is read first.
+		status, replicas := getRefusedStatus(), c.listAllReplicas()
+		isListed := slices.ContainsFunc(replicas, func(replica string) bool { return strings.HasSuffix(replica, refused.Name+" listed") })
+		require.False(t, isListed && status.Liveness == "dead")
+		return !isListed && status.Draining
+	})
+	assert.Zero(t, c.getStatus().ChunksBelowFloor)
+
+	c.replaceNodes(load, &refused)
+	waitUntil(t, "its upgrade ends the drain", func() bool { return getRefusedStatus() == workerStatus{refused.Name, "alive", false} })
 	load.stop()
 }

@@ -25,6 +25,8 @@ type forwarder struct {
 	byteCount          int
 	flushedAt, flushAt time.Duration
 	isOverloaded       bool
+	// outdatedWorkers is as in pb.ReportBatch.
+	outdatedWorkers []string
 	// hasRevocations means that a report of the batch has revoked_nodes.
 	hasRevocations bool
 }
@@ -71,6 +73,7 @@ func (c *Core) flushReports(now time.Duration) {
 	batch := &pb.ReportBatch{
 		Id:      &pb.BatchID{Session: c.config.Session, Sequence: f.sequence},
 		Workers: f.workers, Gateways: f.gateways, Objects: f.objects, Overloaded: f.isOverloaded,
+		OutdatedWorkers: f.outdatedWorkers,
 	}
 	*f = forwarder{
 		sequence:  f.sequence + 1,

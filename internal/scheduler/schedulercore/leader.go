@@ -266,6 +266,9 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		l.observeLostNumber(gatewayWitness, report.GetApplied(), now)
 		l.receiveGatewayReport(report, now)
 	}
+	for _, name := range batch.GetOutdatedWorkers() {
+		l.observeOutdatedWorker(name, now)
+	}
 	for _, report := range batch.GetObjects() {
 		l.receiveObjectReport(report, now)
 	}

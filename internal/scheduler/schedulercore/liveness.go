@@ -53,6 +53,8 @@ type workerTracker struct {
 	queueElement *list.Element
 	// isRemovable means that it has been dead for removalDelays.
 	isRemovable bool
+	// isRefused means that a scheduler has refused it in this term; see outdated_nodes.go.
+	isRefused bool
 
 	// session and sequence order the reports. formerSession was registered before.
 	session, formerSession, sequence uint64
@@ -84,7 +86,10 @@ type workerTracker struct {
 func (t *workerTable) initialize(core *Core, now time.Duration) {
 	t.byName, t.massFailureAt = map[string]*workerTracker{}, timeline.Never
 	getHeardAt := func(worker placement.Worker) time.Duration {
-		if worker.Liveness() == placement.Suspect {
+		if worker.Liveness() == placement.Suspect && mayBeRefused(worker) {
+			// Its suspect duration may include refusals, which no barrier records.
+			return now - core.state.Settings().SilenceTimeout()
+		} else if worker.Liveness() == placement.Suspect {
 			return now - worker.SuspectDuration() - core.state.Settings().SilenceTimeout()
 		}
 		return resumeTimer(core.timers.GetWorkerSilenceMilliseconds()[worker.ID()], now)
@@ -209,7 +214,7 @@ func (l *leader) detectMassFailure() {
 	}
 	// A worker is expected to stop once it is drained.
 	failed := slices.DeleteFunc(slices.Collect(t.iterateTrackers(placement.Suspect)), func(tracker *workerTracker) bool {
-		return tracker.worker.IsDraining() && countRemainingReplicas(tracker.worker) == 0
+		return tracker.isOutdated() || tracker.worker.IsDraining() && countRemainingReplicas(tracker.worker) == 0
 	})
 	toleratedCount := (len(failed) + t.byLiveness[placement.Alive].Len()) / 3
 	switch {

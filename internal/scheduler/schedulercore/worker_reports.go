@@ -170,6 +170,7 @@ func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker)
 		step.Add(&pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID(), Liveness: tracker.liveness})
 	}
 	l.addRouteOperation(step, tracker)
+	l.addOutdatedDrain(step, tracker)
 	if result := tracker.reachability.probeResult; result != nil {
 		// Failures differ in details such as port numbers, which are not worth a commit.
 		if *result == "" && !worker.IsReachable() || *result != "" && worker.ProbeError() == "" {

@@ -3380,10 +3380,8 @@ func (x *GetStatusResponse) GetCountingChunks() bool {
 
 type PartsStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The switch is committed, so gateways of release v0.3.0 are refused.
+	// Always set.
 	Enabled bool `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
-	// Set while such gateways keep parts off.
-	WaitingReason string `protobuf:"bytes,2,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
 	// Visible chunks that are read through their parts.
 	SplitChunks int64 `protobuf:"varint,3,opt,name=split_chunks,json=splitChunks,proto3" json:"split_chunks,omitempty"`
 	// The space of all copies of parts, retained ones included. They are not in retired_bytes.
@@ -3429,13 +3427,6 @@ func (x *PartsStatus) GetEnabled() bool {
 		return x.Enabled
 	}
 	return false
-}
-
-func (x *PartsStatus) GetWaitingReason() string {
-	if x != nil {
-		return x.WaitingReason
-	}
-	return ""
 }
 
 func (x *PartsStatus) GetSplitChunks() int64 {
@@ -5578,14 +5569,13 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x12detouring_gateways\x18\xd4\x01 \x03(\tR\x11detouringGateways\x12/\n" +
 	"\x13serves_lost_history\x18\xdc\x01 \x01(\bR\x11servesLostHistory\x12-\n" +
 	"\x12refused_cluster_id\x18\xdd\x01 \x01(\tR\x10refusedClusterId\x12(\n" +
-	"\x0fcounting_chunks\x18\xe6\x01 \x01(\bR\x0ecountingChunksJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\xb3\x01\n" +
+	"\x0fcounting_chunks\x18\xe6\x01 \x01(\bR\x0ecountingChunksJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\x92\x01\n" +
 	"\vPartsStatus\x12\x18\n" +
-	"\aenabled\x18\x01 \x01(\bR\aenabled\x12%\n" +
-	"\x0ewaiting_reason\x18\x02 \x01(\tR\rwaitingReason\x12!\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\x12!\n" +
 	"\fsplit_chunks\x18\x03 \x01(\x03R\vsplitChunks\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x04 \x01(\x03R\tusedBytes\x12!\n" +
-	"\ffailed_joins\x18\x05 \x03(\x04R\vfailedJoins\"\x8b\x01\n" +
+	"\ffailed_joins\x18\x05 \x03(\x04R\vfailedJoinsJ\x04\b\x02\x10\x03\"\x8b\x01\n" +
 	"\rArchiveStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12-\n" +
 	"\x12unarchived_records\x18\x02 \x01(\x03R\x11unarchivedRecords\x12\x1f\n" +

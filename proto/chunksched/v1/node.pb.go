@@ -615,8 +615,6 @@ type Heartbeat struct {
 	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// Workers only, with archived_sequence.
 	ArchiveProof *ArchiveProof `protobuf:"bytes,151,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
-	// For workers of v0.3.0: a recovery is in progress, so gateways get no heartbeats.
-	Restoring bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Gateways only: the leader takes GatewayReport.failed_test_reads.
 	RequestsTestReads bool `protobuf:"varint,160,opt,name=requests_test_reads,json=requestsTestReads,proto3" json:"requests_test_reads,omitempty"`
 	// Workers only: if set, the values for WitnessReport.
@@ -693,13 +691,6 @@ func (x *Heartbeat) GetArchiveProof() *ArchiveProof {
 		return x.ArchiveProof
 	}
 	return nil
-}
-
-func (x *Heartbeat) GetRestoring() bool {
-	if x != nil {
-		return x.Restoring
-	}
-	return false
 }
 
 func (x *Heartbeat) GetRequestsTestReads() bool {
@@ -1167,11 +1158,6 @@ type Assignment struct {
 	Settings *Settings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	// All revoked node names. Set whenever settings is set.
 	RevokedNodes []string `protobuf:"bytes,10,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
-	// The last command version that has added fields to WorkerSpec. A registration at a lower
-	// one has lost them, so the worker registers again when it rises.
-	CommandVersion uint32 `protobuf:"varint,11,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
-	// For workers of v0.3.0: a recovery is in progress, so no gateway gets this number.
-	Restoring bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// This delta has no entries, and takes the place of a stream's full assignment: that of the worker's report is current.
 	Resumes       bool `protobuf:"varint,180,opt,name=resumes,proto3" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1276,20 +1262,6 @@ func (x *Assignment) GetRevokedNodes() []string {
 		return x.RevokedNodes
 	}
 	return nil
-}
-
-func (x *Assignment) GetCommandVersion() uint32 {
-	if x != nil {
-		return x.CommandVersion
-	}
-	return 0
-}
-
-func (x *Assignment) GetRestoring() bool {
-	if x != nil {
-		return x.Restoring
-	}
-	return false
 }
 
 func (x *Assignment) GetResumes() bool {
@@ -3245,9 +3217,7 @@ type GatewayReport struct {
 	// The most read versions. Set, with the window, about every second heartbeat.
 	HotVersions []*VersionReads      `protobuf:"bytes,5,rep,name=hot_versions,json=hotVersions,proto3" json:"hot_versions,omitempty"`
 	HotWindow   *durationpb.Duration `protobuf:"bytes,6,opt,name=hot_window,json=hotWindow,proto3" json:"hot_window,omitempty"`
-	// Only from gateways of v0.3.0. It counts like probe_requests.
-	UnreachableWorkers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_workers,json=unreachableWorkers,proto3" json:"unreachable_workers,omitempty"`
-	Site               string   `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
+	Site        string               `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
 	// Workers that the gateway has ejected as faulty, repeated while they are.
 	WorkerFaults []*WorkerFault `protobuf:"bytes,9,rep,name=worker_faults,json=workerFaults,proto3" json:"worker_faults,omitempty"`
 	// Reads that have had no response for a heartbeat interval. The cause can be load or the
@@ -3262,8 +3232,6 @@ type GatewayReport struct {
 	ProbeRequests []uint32 `protobuf:"varint,18,rep,packed,name=probe_requests,json=probeRequests,proto3" json:"probe_requests,omitempty"`
 	// Workers that have failed too many test reads for repair_delay, repeated while they do.
 	FailedTestReads []*WorkerFault `protobuf:"bytes,160,rep,name=failed_test_reads,json=failedTestReads,proto3" json:"failed_test_reads,omitempty"`
-	// Set by the receiving scheduler: the gateway's release cannot read parts.
-	LacksParts bool `protobuf:"varint,190,opt,name=lacks_parts,json=lacksParts,proto3" json:"lacks_parts,omitempty"`
 	// The number of the full snapshot that the gateway is receiving, or zero.
 	TransferNumber uint64 `protobuf:"varint,180,opt,name=transfer_number,json=transferNumber,proto3" json:"transfer_number,omitempty"`
 	// The host:port at which the gateway relays, or empty.
@@ -3353,13 +3321,6 @@ func (x *GatewayReport) GetHotWindow() *durationpb.Duration {
 	return nil
 }
 
-func (x *GatewayReport) GetUnreachableWorkers() []uint32 {
-	if x != nil {
-		return x.UnreachableWorkers
-	}
-	return nil
-}
-
 func (x *GatewayReport) GetSite() string {
 	if x != nil {
 		return x.Site
@@ -3407,13 +3368,6 @@ func (x *GatewayReport) GetFailedTestReads() []*WorkerFault {
 		return x.FailedTestReads
 	}
 	return nil
-}
-
-func (x *GatewayReport) GetLacksParts() bool {
-	if x != nil {
-		return x.LacksParts
-	}
-	return false
 }
 
 func (x *GatewayReport) GetTransferNumber() uint64 {
@@ -4178,9 +4132,11 @@ type ReportBatch struct {
 	// The scheduler has refused a worker's connection for lack of capacity.
 	Overloaded bool `protobuf:"varint,4,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// Checks that the scheduler has finished. It may have started them as the leader.
-	Objects       []*ObjectReport `protobuf:"bytes,5,rep,name=objects,proto3" json:"objects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Objects []*ObjectReport `protobuf:"bytes,5,rep,name=objects,proto3" json:"objects,omitempty"`
+	// The workers that the scheduler has refused for their release.
+	OutdatedWorkers []string `protobuf:"bytes,6,rep,name=outdated_workers,json=outdatedWorkers,proto3" json:"outdated_workers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportBatch) Reset() {
@@ -4244,6 +4200,13 @@ func (x *ReportBatch) GetOverloaded() bool {
 func (x *ReportBatch) GetObjects() []*ObjectReport {
 	if x != nil {
 		return x.Objects
+	}
+	return nil
+}
+
+func (x *ReportBatch) GetOutdatedWorkers() []string {
+	if x != nil {
+		return x.OutdatedWorkers
 	}
 	return nil
 }
@@ -4398,8 +4361,6 @@ type LeaderTimers struct {
 	// The time since the last recovery got its majority of workers, or zero.
 	RestoreMilliseconds int64            `protobuf:"varint,6,opt,name=restore_milliseconds,json=restoreMilliseconds,proto3" json:"restore_milliseconds,omitempty"`
 	Penalties           []*WorkerPenalty `protobuf:"bytes,20,rep,name=penalties,proto3" json:"penalties,omitempty"`
-	// The time since a gateway that cannot read parts may have been in contact, or zero.
-	OldGatewayMilliseconds int64 `protobuf:"varint,190,opt,name=old_gateway_milliseconds,json=oldGatewayMilliseconds,proto3" json:"old_gateway_milliseconds,omitempty"`
 	// The lowest oldest_readable of the gateways that have lost contact, and the time for which their queries can still run.
 	SilentOldestReadable   uint64 `protobuf:"varint,520,opt,name=silent_oldest_readable,json=silentOldestReadable,proto3" json:"silent_oldest_readable,omitempty"`
 	SilentReadMilliseconds int64  `protobuf:"varint,521,opt,name=silent_read_milliseconds,json=silentReadMilliseconds,proto3" json:"silent_read_milliseconds,omitempty"`
@@ -4482,13 +4443,6 @@ func (x *LeaderTimers) GetPenalties() []*WorkerPenalty {
 		return x.Penalties
 	}
 	return nil
-}
-
-func (x *LeaderTimers) GetOldGatewayMilliseconds() int64 {
-	if x != nil {
-		return x.OldGatewayMilliseconds
-	}
-	return 0
 }
 
 func (x *LeaderTimers) GetSilentOldestReadable() uint64 {
@@ -5351,21 +5305,20 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xb3\x04\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x9b\x04\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
 	"\n" +
 	"report_now\x18\x03 \x01(\bR\treportNow\x12,\n" +
 	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12A\n" +
-	"\rarchive_proof\x18\x97\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12\x1c\n" +
-	"\trestoring\x18\x04 \x01(\bR\trestoring\x12/\n" +
+	"\rarchive_proof\x18\x97\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12/\n" +
 	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReads\x12:\n" +
 	"\bposition\x18\x05 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
 	"\tchallenge\x18\x06 \x01(\x06R\tchallenge\x12B\n" +
 	"\x1aextended_lease_nanoseconds\x18\x92\x04 \x01(\x03H\x00R\x18extendedLeaseNanoseconds\x88\x01\x01\x121\n" +
 	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysB\x1d\n" +
-	"\x1b_extended_lease_nanosecondsJ\x04\b\x1f\x10 J\x04\b(\x10)\"[\n" +
+	"\x1b_extended_lease_nanosecondsJ\x04\b\x04\x10\x05J\x04\b\x1f\x10 J\x04\b(\x10)\"[\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
@@ -5394,7 +5347,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06update\"/\n" +
 	"\fUnregistered\x12\x1f\n" +
 	"\vby_recovery\x18\x01 \x01(\bR\n" +
-	"byRecovery\"\xe6\x03\n" +
+	"byRecovery\"\xab\x03\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -5408,10 +5361,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\v2\x1b.chunksched.v1.WorkerStatusR\x06status\x123\n" +
 	"\bsettings\x18\t \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12#\n" +
 	"\rrevoked_nodes\x18\n" +
-	" \x03(\tR\frevokedNodes\x12'\n" +
-	"\x0fcommand_version\x18\v \x01(\rR\x0ecommandVersion\x12\x1c\n" +
-	"\trestoring\x18\f \x01(\bR\trestoring\x12\x19\n" +
-	"\aresumes\x18\xb4\x01 \x01(\bR\aresumesJ\x04\b\r\x10\x0eJ\x04\b\x1f\x10 \"\xba\x01\n" +
+	" \x03(\tR\frevokedNodes\x12\x19\n" +
+	"\aresumes\x18\xb4\x01 \x01(\bR\aresumesJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x1f\x10 \"\xba\x01\n" +
 	"\x0fAssignmentEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12\x1a\n" +
@@ -5564,7 +5515,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aholders\x18\x03 \x03(\rR\aholders\"=\n" +
 	"\x0eUpdateFragment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xa5\a\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xe0\x06\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -5573,21 +5524,18 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12>\n" +
 	"\fhot_versions\x18\x05 \x03(\v2\x1b.chunksched.v1.VersionReadsR\vhotVersions\x128\n" +
 	"\n" +
-	"hot_window\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\thotWindow\x12/\n" +
-	"\x13unreachable_workers\x18\a \x03(\rR\x12unreachableWorkers\x12\x12\n" +
+	"hot_window\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\thotWindow\x12\x12\n" +
 	"\x04site\x18\b \x01(\tR\x04site\x12?\n" +
 	"\rworker_faults\x18\t \x03(\v2\x1a.chunksched.v1.WorkerFaultR\fworkerFaults\x12E\n" +
 	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\x12E\n" +
 	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12+\n" +
 	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12%\n" +
 	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12G\n" +
-	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReads\x12 \n" +
-	"\vlacks_parts\x18\xbe\x01 \x01(\bR\n" +
-	"lacksParts\x12(\n" +
+	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReads\x12(\n" +
 	"\x0ftransfer_number\x18\xb4\x01 \x01(\x04R\x0etransferNumber\x12$\n" +
 	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\x12(\n" +
-	"\x0foldest_readable\x18\x88\x04 \x01(\x04R\x0eoldestReadableJ\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"\xa8\x01\n" +
+	"\x0foldest_readable\x18\x88\x04 \x01(\x04R\x0eoldestReadableJ\x04\b\a\x10\bJ\x04\b\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x11\x10\x12J\x06\b\xbe\x01\x10\xbf\x01J\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"\xa8\x01\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -5662,7 +5610,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\fR\x04root\x122\n" +
 	"\x06format\x18\v \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x16\n" +
 	"\x06parent\x18\f \x01(\x04R\x06parent\x12\x16\n" +
-	"\x06offset\x18\r \x01(\x03R\x06offset\"\xfd\x01\n" +
+	"\x06offset\x18\r \x01(\x03R\x06offset\"\xa8\x02\n" +
 	"\vReportBatch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.chunksched.v1.BatchIDR\x02id\x125\n" +
 	"\aworkers\x18\x02 \x03(\v2\x1b.chunksched.v1.WorkerReportR\aworkers\x128\n" +
@@ -5670,7 +5618,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x04 \x01(\bR\n" +
 	"overloaded\x125\n" +
-	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xc3\x03\n" +
+	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\x12)\n" +
+	"\x10outdated_workers\x18\x06 \x03(\tR\x0foutdatedWorkers\"\xc3\x03\n" +
 	"\fObjectReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
@@ -5683,7 +5632,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rfooters_valid\x18\x16 \x01(\bR\ffootersValid\x12*\n" +
 	"\x11json_tables_valid\x18\x17 \x01(\bR\x0fjsonTablesValid\x12!\n" +
 	"\fsha256_valid\x18\x18 \x01(\bR\vsha256ValidJ\x04\b\n" +
-	"\x10\v\"\xaf\b\n" +
+	"\x10\v\"\xfc\a\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -5692,8 +5641,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"overloaded\x18\x05 \x01(\bR\n" +
 	"overloaded\x121\n" +
 	"\x14restore_milliseconds\x18\x06 \x01(\x03R\x13restoreMilliseconds\x12:\n" +
-	"\tpenalties\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerPenaltyR\tpenalties\x129\n" +
-	"\x18old_gateway_milliseconds\x18\xbe\x01 \x01(\x03R\x16oldGatewayMilliseconds\x125\n" +
+	"\tpenalties\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerPenaltyR\tpenalties\x125\n" +
 	"\x16silent_oldest_readable\x18\x88\x04 \x01(\x04R\x14silentOldestReadable\x129\n" +
 	"\x18silent_read_milliseconds\x18\x89\x04 \x01(\x03R\x16silentReadMilliseconds\x12(\n" +
 	"\x0foldest_readable\x18\x8a\x04 \x01(\x04R\x0eoldestReadable\x12Y\n" +
@@ -5707,7 +5655,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
 	"\x13RollbackClaimsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\b\x10\t\"s\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x06\b\xbe\x01\x10\xbf\x01J\x04\b\a\x10\bJ\x04\b\b\x10\t\"s\n" +
 	"\x10WorkerPreemption\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12-\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x18\n" +
