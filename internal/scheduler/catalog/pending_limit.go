@@ -27,11 +27,11 @@ func (l queueLengths) addChanges(change Change, count int) {
 	}
 }
 
-// checkPendingLimits refuses one further change of the queue.
-func (c *Catalog) checkPendingLimits(queue changeQueue) error {
-	if length := c.queueLengths[queue]; length >= maxQueuedChanges {
+// CheckPendingLimits refuses one further change with that author and priority.
+func (c *Catalog) CheckPendingLimits(author string, priority pb.ChangePriority) error {
+	if length := c.queueLengths[changeQueue{author, priority}]; length >= maxQueuedChanges {
 		return Errorf(Unavailable, "%q has %d pending changes of this priority, and the limit is %d: retry once some have ended, or cancel some",
-			queue.author, length, maxQueuedChanges)
+			author, length, maxQueuedChanges)
 	}
 	if c.pendingChanges.Len() >= maxPendingChanges {
 		return Errorf(Unavailable, "the cluster has its limit of %d pending changes: retry once some have ended", maxPendingChanges)

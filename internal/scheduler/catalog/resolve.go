@@ -94,7 +94,7 @@ func (c *Catalog) ResolveParsedChange(parsed ParsedChange, author string, number
 func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author string) (Resolution, error) {
 	change, err := r.resolveContents(requested, defaultBase)
 	if err == nil && change.id == 0 && r.supersededID == 0 && !change.isUnchanged() {
-		err = r.catalog.checkPendingLimits(changeQueue{author, change.priority})
+		err = r.catalog.CheckPendingLimits(author, change.priority)
 	}
 	if err != nil {
 		return Resolution{Work: r.work}, err

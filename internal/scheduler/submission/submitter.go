@@ -78,6 +78,9 @@ func (s *Submitter) submitChanges(ctx context.Context, message Request, requests
 	if err := cmp.Or(apicall.CheckID(message), placement.CheckKnownFields(&pb.SubmitChangesRequest{Changes: requests})); err != nil {
 		return nil, err
 	}
+	if err := s.checkAdmission(apicall.GetCaller(ctx), requests); err != nil {
+		return nil, err
+	}
 	if err := calllimit.ReserveWorkingMemory(ctx, memoryPerChange*len(requests)); err != nil {
 		return nil, err
 	}
