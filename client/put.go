@@ -42,6 +42,8 @@ type PutOptions struct {
 // No object is stored for an invalid file, for a change that the scheduler would refuse, or in a dry run.
 // The transfer of a large one overlaps those checks, and is aborted if one fails.
 //
+// An object of up to 1 MiB is sent with its submission, and the leader validates and stores it.
+//
 // If the object resembles the chunks that it replaces, Put also uploads a patch, from
 // which their holders build it. A failure to make the patch does not fail Put.
 //

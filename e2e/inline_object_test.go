@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestSubmissionWithContentIsStoredOnlyIfEveryGuardHolds(t *testing.T) {
+	w := newWorkspace(t)
+	cluster, gateway := w.openCluster(localcluster.Config{})
+	addNode(t, cluster, newWorkerSpec())
+	w.runCommand("dataset create events --replicas 1 --key-field key")
+	scheduler := node{Name: "scheduler-1", Role: "scheduler", URL: cluster.ListNodes(localcluster.RoleScheduler)[0].URL()}
+	admin := pki.Identity{Role: pki.RoleAdmin, Name: "admin"}
+	submit := func(caller pki.Identity, modify func(*pb.SubmitChangeRequest)) (int, string) {
+		credentials, err := cluster.Authority().Issue(caller)
+		require.NoError(t, err)
+		request := &pb.SubmitChangeRequest{
+			Change: &pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{{Start: 0, End: 100}}}, Content: []byte(buildRows(0, 100, 1)),
+		}
+		modify(request)
+		return sendRequest(t, credentials, scheduler, http.MethodPost, "/chunksched.v1.SchedulerService/SubmitChange", protojson.Format(request))
+	}
+	requireObjectCount := func(expected int) {
+		t.Helper()
+		paths, err := filepath.Glob(w.getPath("cluster/data/origin/*/events/*"))
+		require.NoError(t, err)
+		require.Len(t, paths, expected)
+	}
+	setContent := func(content string) func(*pb.SubmitChangeRequest) {
+		return func(request *pb.SubmitChangeRequest) { request.Content = []byte(content) }
+	}
+	for expected, modify := range map[string]func(*pb.SubmitChangeRequest){
+		"expected at most 1048576": setContent(strings.Repeat("\n", 1<<20+1)),
+		"line 2":                   setContent("{\"key\":2}\n{\"key\":1}\n"),
+		"line 101":                 setContent(buildRows(0, 101, 1)),
+		"neither JSON Lines":       setContent("text"),
+		"dry_run":                  func(request *pb.SubmitChangeRequest) { request.DryRun = true },
+		"without url":              func(request *pb.SubmitChangeRequest) { request.Change.Add[0].Url = "s3://other/0" },
+		"has 0 additions":          func(request *pb.SubmitChangeRequest) { request.Change.Add = nil },
+		"the addition states":      func(request *pb.SubmitChangeRequest) { request.Change.Add[0].Sha256 = strings.Repeat("0", 64) },
+		"not_found":                func(request *pb.SubmitChangeRequest) { request.Change.Dataset = "absent" },
+	} {
+		status, body := submit(admin, modify)
+		assert.NotEqual(t, http.StatusOK, status, expected)
+		assert.Contains(t, body, expected)
+	}
+	status, body := submit(pki.Identity{Role: pki.RolePublisher, Name: "other", Datasets: []string{"blocks"}}, func(*pb.SubmitChangeRequest) {})
+	assert.Equal(t, http.StatusForbidden, status, body)
+	requireObjectCount(0)
+
+	for range 2 {
+		status, body = submit(admin, func(request *pb.SubmitChangeRequest) { request.CallId = "0123456789abcdef" })
+		require.Equal(t, http.StatusOK, status, body)
+		requireObjectCount(1)
+	}
+	w.runCommand("change status 1 --wait")
+	requireRevision(t, gateway, 1)
+
+	_, body = submit(admin, setContent(buildRows(0, 100, 2)))
+	assert.Contains(t, body, "base")
+	_, body = submit(admin, func(request *pb.SubmitChangeRequest) {
+		request.Content, request.Change.BasedOn = []byte(buildRows(0, 10, 2)), new(w.getStatus().Snapshot)
+	})
+	assert.Contains(t, body, "would replace")
+	requireObjectCount(1)
+}
