@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 )
@@ -365,7 +364,6 @@ func TestRewindWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
 }
 
 func TestRewoundLeaderAnswersNoEarlierSnapshot(t *testing.T) {
-	testenv.ExpectFailure(t, "the number precedes a visible change")
 	w := newWorkspace(t)
 	dev, rewindMachines := w.startRewindableCluster()
 	visibleNumber := w.getStatus().Snapshot

@@ -9,3 +9,5 @@
 **Not tried.** `driver.ReadProven` would close the gap. It adds a read of the archive to every publishing command, and changes what those do in an outage, which no tester could have checked before the release.
 
 **Test.** `TestRewoundLeaderAnswersNoEarlierSnapshot` is expected to fail.
+
+**Fixed since.** `GetSnapshot` now uses `driver.ReadProven`, and the test passes. Only `snapshot` and `--force` still call it, so other publishing commands pay nothing. In an outage, the committee's votes replace the read. `ExplainChunk` still needs no proof, because it is a diagnosis.

@@ -25,11 +25,9 @@ const (
 )
 
 func (s *apiService) GetSnapshot(ctx context.Context, request *pb.GetSnapshotRequest) (*pb.GetSnapshotResponse, error) {
-	return driver.ReadSnapshot(ctx, s.driver, func(view driver.View) (*pb.GetSnapshotResponse, error) {
+	return driver.ReadProven(ctx, s.driver, func(view driver.View) (*pb.GetSnapshotResponse, error) {
 		current := view.State
-		// The return of a longer archive would issue the number again.
-		err := cmp.Or(current.Catalog().CheckClusterID(request.GetClusterId()), view.Core.CheckArchiveIsCurrent())
-		return &pb.GetSnapshotResponse{Snapshot: current.Number(), ClusterId: current.ClusterID()}, err
+		return &pb.GetSnapshotResponse{Snapshot: current.Number(), ClusterId: current.ClusterID()}, current.Catalog().CheckClusterID(request.GetClusterId())
 	})
 }
 
