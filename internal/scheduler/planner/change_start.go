@@ -169,8 +169,12 @@ func (t *changeTracker) findStartBlocker(current *changeTask) string {
 	if t.starved != nil && t.starved.outranks(current) && t.areSpaceClaimsActive() {
 		return fmt.Sprintf("waiting for disk space, which change %d gets first", t.starved.change.ID())
 	}
-	largest := findLargestAddition(change)
+	largest, collectsSpace := findLargestAddition(change), current.canUseReserve && t.areSpaceClaimsActive()
 	hasSpace := func(candidate *fleet.Node) bool {
+		if collectsSpace {
+			// On a nearly full fleet, its disks seldom have the space at one time. It takes each as deletions free it.
+			return getUnlistedSpace(candidate.Worker) >= candidate.Worker.GetCharge(largest)
+		}
 		return candidate.GetFreeBytes() >= candidate.Worker.GetCharge(largest)
 	}
 	// A change whose copies are all held takes none of the headroom.

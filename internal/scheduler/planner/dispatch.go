@@ -22,7 +22,7 @@ type dispatcher struct {
 	splitter    *splitter
 
 	inflow *inflowMeter
-	// awaitingSpace holds the emergencies for which no worker had space, by size.
+	// awaitingSpace holds the emergencies and small changes for which no worker had space, by size.
 	awaitingSpace keyqueue.Queue[uint64, *task]
 	// largestBlockedSize is the highest among the demands that the current step left waiting.
 	largestBlockedSize int64

@@ -172,14 +172,14 @@ func (d *dispatcher) handleNoSpace(task *task, c *replicaSummary, r *request) {
 			d.changes.resolveStarvation(task.change, r)
 		}
 	}
-	if priority.IsEmergency(r.reason) && !task.isAwaitingSpace {
+	if (priority.IsEmergency(r.reason) || r.reason == priority.SmallChange) && !task.isAwaitingSpace {
 		task.isAwaitingSpace = true
 		d.awaitingSpace.Push(uint64(d.fleet.GetCharge(task.version)), task)
 	}
 }
 
-// retryEmergencies ends the backoff of those that may fit in space that was just freed, which a change would otherwise take.
-func (d *dispatcher) retryEmergencies() {
+// retryUrgentDemands ends the backoff of those that may fit in space that was just freed, which others would otherwise take.
+func (d *dispatcher) retryUrgentDemands() {
 	emptiest, found := d.fleet.Usable.Max()
 	if !found {
 		return

@@ -210,7 +210,7 @@ func (p *Planner) Plan(step *Step) {
 	freeBytes := p.fleet.Operators.TotalFree
 	p.fleet.Refresh(p.changes.getPendingWork())
 	if p.fleet.Operators.TotalFree > freeBytes {
-		p.dispatcher.retryEmergencies()
+		p.dispatcher.retryUrgentDemands()
 	}
 	p.tasks.collectConfirmations()
 	p.fleet.StartStep()

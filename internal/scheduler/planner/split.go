@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -92,10 +93,11 @@ func (s *splitter) updateSplitBudget() {
 }
 
 // splitIfFaster reports whether it has split the version instead of accepting the offer for a whole copy.
+// That has no node if the only workers with space for one are busy, as the joiners of a full fleet are.
 func (s *splitter) splitIfFaster(task *task, r *request, whole *fleet.Offer) bool {
 	b, version, cycle := &s.splitBudget, task.version, s.fleet.Model.CycleSeconds
 	delaysChange := r.reason == priority.SmallChange && !r.isExtra && !r.hasFloorWithDraining
-	if !delaysChange || whole.Node == nil || !s.tasks.isSplittable(task) || task.change.startedUnderLoad || s.fleet.IsHostStalled(version) {
+	if !delaysChange || whole.Node == nil && s.Settings.OriginBudget > 0 || !s.tasks.isSplittable(task) || task.change.startedUnderLoad || s.fleet.IsHostStalled(version) {
 		return false
 	}
 	if task.retriesSplit = b.isIncomplete; task.retriesSplit {
@@ -110,9 +112,12 @@ func (s *splitter) splitIfFaster(task *task, r *request, whole *fleet.Offer) boo
 	}
 	size, copyCount := float64(version.Size()), int64(s.tasks.getPendingTarget(task))
 	backlogBytes := b.backlogBytes + float64(copyCount)*size - task.change.transferShare*float64(task.reservedBytes)
-	onePartSeconds := float64(largestSize) / max(whole.Node.GetRate(), b.rate/float64(b.workerCount))
+	rate, wholeSeconds := b.rate/float64(b.workerCount), math.Inf(1)
+	if whole.Node != nil {
+		rate, wholeSeconds = max(rate, whole.Node.GetRate()), whole.GetFinishTime()
+	}
+	onePartSeconds := float64(largestSize) / rate
 	partsSeconds := max(onePartSeconds, backlogBytes/b.rate)
-	wholeSeconds := whole.GetFinishTime()
 	if whole.IsLocal {
 		// To finish a change sooner than its queues of builds, the end of every queue would have to be split.
 		wholeSeconds -= sumOtherBuildSeconds(whole.Node, version, &s.fleet.Model)
