@@ -80,7 +80,7 @@ func (c *streamClient) scheduleNearestSearch() {
 		}
 		c.node.handleStreamClosed()
 		// connect takes the next index.
-		c.schedulerIndex = index + scenario.SchedulerCount - 1
+		c.schedulerIndex = (index + scenario.SchedulerCount - 1) % scenario.SchedulerCount
 		c.reconnect()
 	})
 }
