@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
-	"os"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -10,7 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -83,14 +88,37 @@ func TestIndexThatCannotBeRightIsRefused(t *testing.T) {
 	assert.Contains(t, w.runFailingCommand("chunk put chain tables --range 0:1000"), `"adress" is none of "block_number", "address"`)
 	w.runCommand("dataset set chain --index logs: --index log:address")
 	assert.Contains(t, w.runFailingCommand("chunk put chain tables --range 0:1000"), `index of table "log", which the directory lacks`)
+	w.writeFile("rows.jsonl", "{\"block_number\":1}\n")
+	assert.Contains(t, w.runFailingCommand("chunk put chain rows.jsonl --range 0:1000"), "has the format zip")
+}
 
-	dataset := &pb.Dataset{KeyField: "number", Indexes: []*pb.TableIndexes{{Table: "blocks", Fields: []string{"hash"}}}}
-	packed, size, err := client.PackTables(os.DirFS(w.getPath("tables")), client.WithIndexes(t.Context(), dataset))
+// The cluster has no worker, and the submission claims a validation, so only the leader's read of the directory can refuse the chunk.
+func TestLeaderRefusesAnIndexOfOtherBytes(t *testing.T) {
+	w := newWorkspace(t)
+	origin := httptest.NewServer(http.FileServer(http.Dir(w.getPath("objects"))))
+	t.Cleanup(origin.Close)
+	w.openCluster(localcluster.Config{OriginURL: origin.URL, Settings: map[string]string{"cycle": "100ms"}})
+	w.runCommand("dataset create events --index blocks:hash")
+	publisher, err := client.Open(w.getPath("cluster", "client.yaml"))
+	require.NoError(t, err)
+	dataset, err := publisher.GetDataset(t.Context(), "events")
+	require.NoError(t, err)
+	directory := formattest.BuildDirectory(map[string]string{"blocks.jsonl": "{\"key\":1,\"hash\":\"first\"}\n"})
+	packed, size, err := client.PackTables(directory, client.WithIndexes(t.Context(), dataset))
 	require.NoError(t, err)
 	defer packed.Close()
-	data := make([]byte, size)
-	_, err = packed.ReadAt(data, 0)
+	data, err := io.ReadAll(io.NewSectionReader(packed, 0, size))
 	require.NoError(t, err)
-	w.writeFile("objects/stale.zip", string(formattest.ReplaceMember(t, data, "blocks.jsonl", "{\"number\":1,\"hash\":\"other\"}\n")))
-	assert.Contains(t, w.runFailingCommand("chunk put chain objects/stale.zip --range 0:1000"), `file "blocks.index": invalid index`)
+	stale := sampleFile{"stale.zip", format.Zip, string(formattest.ReplaceMember(t, data, "blocks.jsonl", "{\"key\":1,\"hash\":\"other\"}\n"))}
+	w.writeFile("objects/stale.zip", stale.content)
+
+	const message = `file "blocks.index": invalid index`
+	assert.Contains(t, w.runFailingCommand("chunk put events objects/stale.zip --range 0:1000"), message)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	change, err := publisher.Submit(ctx, "events", []*pb.ChunkSpec{describeAsValid(t, stale, origin.URL+"/stale.zip", 0)}, client.ChangeOptions{})
+	if err == nil {
+		_, err = publisher.Wait(ctx, change.GetId(), nil)
+	}
+	assert.ErrorContains(t, err, message)
 }

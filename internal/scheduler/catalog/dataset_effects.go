@@ -42,7 +42,7 @@ func (c *Catalog) ResolveCreateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	if len(definition.GetKeyField()) > maxLength {
 		return nil, Errorf(Invalid, "the key field has %d bytes, expected at most %d", len(definition.GetKeyField()), maxLength)
 	}
-	if err := validateIndexes(nil, request.GetIndexes(), definition.GetFormat()); err != nil {
+	if definition.Format, err = resolveIndexes(nil, request.GetIndexes(), definition.GetFormat(), formatUnknown); err != nil {
 		return nil, err
 	}
 	if err := validateReplicas(definition.GetReplicas()); err != nil {
@@ -64,10 +64,11 @@ func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	if err := validateReplicas(request.GetReplicas()); err != nil {
 		return nil, err
 	}
-	if err := validateIndexes(dataset.indexes, request.GetIndexes(), cmp.Or(request.GetFormat(), dataset.format)); err != nil {
+	chunkFormat, err := resolveIndexes(dataset.indexes, request.GetIndexes(), request.GetFormat(), dataset.format)
+	if err != nil {
 		return nil, err
 	}
-	update := &pb.Dataset{Name: dataset.name, Replicas: request.GetReplicas(), Format: request.GetFormat(), Parts: request.Parts, Indexes: request.GetIndexes()}
+	update := &pb.Dataset{Name: dataset.name, Replicas: request.GetReplicas(), Format: chunkFormat, Parts: request.Parts, Indexes: request.GetIndexes()}
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: update}}, nil
 }
 

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -28,32 +30,38 @@ func areIndexesEqual(a, b []*pb.TableIndexes) bool {
 	})
 }
 
-// validateIndexes takes the format that the dataset will have.
-func validateIndexes(current, update []*pb.TableIndexes, chunkFormat pb.ChunkFormat) error {
-	if len(update) > format.MaxTableCount {
-		return Errorf(Invalid, "indexes has %d tables, expected at most %d", len(update), format.MaxTableCount)
-	}
-	for position, declared := range update {
-		_, err := indexscan.ParseFields(declared)
-		if err == nil {
-			err = format.CheckTableName(declared.GetTable())
-		}
-		if err != nil {
-			return Errorf(Invalid, "%v", err)
-		}
-		if indexscan.FindIndexes(update[:position], declared.GetTable()) != nil {
-			return Errorf(Invalid, "indexes has table %q twice", declared.GetTable())
-		}
+// resolveIndexes validates an update, and returns the format to set with it. Indexes make a dataset without a format one of tables.
+func resolveIndexes(current, update []*pb.TableIndexes, requestedFormat, currentFormat pb.ChunkFormat) (pb.ChunkFormat, error) {
+	if err := validateIndexes(update); err != nil {
+		return formatUnknown, Errorf(Invalid, "%v", err)
 	}
 	size := 0
 	for _, declared := range mergeIndexes(current, update) {
 		size += len(declared.GetTable()) + len(strings.Join(declared.GetFields(), ","))
 	}
-	switch {
+	switch chunkFormat := cmp.Or(requestedFormat, currentFormat); {
 	case size > maxIndexesSize:
-		return Errorf(Invalid, "the names of the indexes have %d bytes, expected at most %d", size, maxIndexesSize)
-	case size > 0 && chunkFormat != formatUnknown && chunkFormat != format.Zip:
-		return Errorf(Invalid, "an index needs a dataset of tables, whose format is zip, not %s: publish directories, after `dataset set --format zip`", format.GetName(chunkFormat))
+		return formatUnknown, Errorf(Invalid, "the names of the indexes have %d bytes, expected at most %d", size, maxIndexesSize)
+	case size == 0 || chunkFormat == format.Zip:
+		return requestedFormat, nil
+	case chunkFormat != formatUnknown:
+		return formatUnknown, Errorf(Invalid, "an index needs a dataset of tables, whose format is zip, not %s", format.GetName(chunkFormat))
+	}
+	return format.Zip, nil
+}
+
+func validateIndexes(update []*pb.TableIndexes) error {
+	if len(update) > format.MaxTableCount {
+		return fmt.Errorf("indexes has %d tables, expected at most %d", len(update), format.MaxTableCount)
+	}
+	for position, declared := range update {
+		_, err := indexscan.ParseFields(declared)
+		if err := cmp.Or(format.CheckTableName(declared.GetTable()), err); err != nil {
+			return err
+		}
+		if indexscan.FindIndexes(update[:position], declared.GetTable()) != nil {
+			return fmt.Errorf("indexes has table %q twice", declared.GetTable())
+		}
 	}
 	return nil
 }
