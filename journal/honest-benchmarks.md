@@ -44,3 +44,23 @@ Three programs, three shell scripts and two sets of outside scripts started clus
 - With v0.5.0, `testbed append` gave a median of 3.00 s, and the scripts that it replaces 2.92 s.
 
 `fullsize` has run only in its local mode, with 8 workers and 3,000 chunks, and as root.
+
+## The simulator against real processes
+
+`scenarios/sites/appends.yaml` is `testbed append` for the simulator. Cells are medians in seconds, until the last gateway serves 50 kB. The machine's load average was 110 to 420 on 32 cores.
+
+| build | real, from the start of `chunk put` | `sim` | difference |
+| --- | --- | --- | --- |
+| v0.5.0, whose `sim` elects a random leader | 3.00 | 1.96 to 2.43 | 19 to 35% |
+| leadership near the store | 2.38 | 1.74 | 27% |
+| the object travels with its submission | 1.01; 0.93 | 0.84 | 17%; 10% |
+
+The first two gaps were the command's calls and its upload before the submission, about 0.6 s, which the simulator starts after. I expected to add them as delays. But one call has replaced them, and the simulator has the leader's PUT.
+From the first commit on, both have the same phases, and each real one is 4 to 20 ms longer:
+
+| | assigned | downloaded | decided | archived | published | released | reported as served |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| real | 0.097 | 0.297 | 0.398 | 0.504 | 0.599 | 0.656 | 0.841 |
+| `sim` | 0.091 | 0.272 | 0.363 | 0.463 | 0.554 | 0.604 | 0.784 |
+
+The rest is CPU time, which the simulator does not model. For an object above 1 MiB it still starts at the submission.

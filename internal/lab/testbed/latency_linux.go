@@ -2,21 +2,26 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/lab/inventory"
 	"github.com/fathom-archive/chunksched/internal/lab/report"
@@ -104,6 +109,34 @@ func (t *testbed) timePut(ctx context.Context, c chunk, path string, flags ...st
 	return putSeconds, time.Since(startedAt).Seconds(), err
 }
 
+// phaseSamples has the seconds from the leader's receipt of a change to the end of each of its phases, by name.
+type phaseSamples map[string][]float64
+
+// addNewestChange adds the timeline of a dataset's newest change.
+func (p phaseSamples) addNewestChange(ctx context.Context, cluster *client.Client, dataset string) error {
+	for listed, err := range cluster.ListChanges(ctx, dataset, false) {
+		if err == nil {
+			listed, err = cluster.GetChange(ctx, listed.GetId())
+		}
+		for _, phase := range listed.GetTimeline() {
+			p[phase.GetName()] = append(p[phase.GetName()], phase.GetSeconds())
+		}
+		return err
+	}
+	return nil
+}
+
+// String lists the medians in ascending order.
+func (p phaseSamples) String() string {
+	getMedian := func(name string) float64 { return report.Summarize(p[name]).P50 }
+	names := slices.Sorted(maps.Keys(p))
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(getMedian(a), getMedian(b)) })
+	for index, name := range names {
+		names[index] = fmt.Sprintf("%s %.3f s", name, getMedian(name))
+	}
+	return strings.Join(names, ", ")
+}
+
 func newAppendCommand() *cobra.Command {
 	command := &cobra.Command{Use: "append", Short: "Time `chunk put` of 50 kB until the last gateway lists it", Args: cobra.NoArgs}
 	count := command.Flags().Int64("count", 20, "the `COUNT` of appends, after one that is not timed")
@@ -112,6 +145,7 @@ func newAppendCommand() *cobra.Command {
 			return err
 		}
 		var putSamples, servedSamples []float64
+		phases := phaseSamples{}
 		for index := range *count + 1 {
 			put, served, err := t.timePut(ctx, newChunk("head", index*appendRowCount, appendRowCount, appendRowSize), filepath.Join(t.directory, "append.jsonl"))
 			if err != nil {
@@ -120,8 +154,11 @@ func newAppendCommand() *cobra.Command {
 			putSamples, servedSamples = append(putSamples, put), append(servedSamples, served)
 			// The pause keeps the appends out of phase with the cluster's timers.
 			ctxtime.Sleep(ctx, 200*time.Millisecond+rand.N(time.Second))
+			if err := phases.addNewestChange(ctx, t.client, "head"); err != nil {
+				return err
+			}
 		}
-		fmt.Printf("chunk put: %s\nuntil served: %s\n", report.Summarize(putSamples[1:]), report.Summarize(servedSamples[1:]))
+		fmt.Printf("chunk put: %s\nuntil served: %s\nphases: %s\n", report.Summarize(putSamples[1:]), report.Summarize(servedSamples[1:]), phases)
 		return nil
 	})
 }
@@ -149,9 +186,12 @@ func newRewriteCommand() *cobra.Command {
 			}
 			flags = append(flags, fmt.Sprint("--based-on=", base), fmt.Sprint("--allow-shrink=", *allowsShrink))
 			put, served, err := t.timePut(ctx, c, filepath.Join(t.directory, name+".jsonl"), flags...)
-			if err == nil {
-				fmt.Printf("%s: chunk put %.2f s, and %.2f s more until served\n", name, put, served-put)
+			if err != nil {
+				return err
 			}
+			phases := phaseSamples{}
+			err = phases.addNewestChange(ctx, t.client, c.dataset)
+			fmt.Printf("%s: chunk put %.2f s, and %.2f s more until served; phases: %s\n", name, put, served-put, phases)
 			return err
 		}
 		var current chunk

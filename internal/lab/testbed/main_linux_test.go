@@ -38,7 +38,7 @@ func TestExperimentsRunAtASmallSize(t *testing.T) {
 		assert.Greater(t, median, 270*time.Millisecond, "a commit and a round trip to the holder in Asia")
 	})
 	t.Run("rewrite", func(t *testing.T) {
-		assert.Regexp(t, `^first: chunk put .*\nrewrite: .*\nedit: .* more until served\n$`, runExperiment(t, "rewrite --rows 2000"))
+		assert.Regexp(t, `^first: chunk put .*\nrewrite: .*\nedit: .* more until served; phases: .*decided`, runExperiment(t, "rewrite --rows 2000"))
 	})
 	for _, flags := range []string{"--one-site", "--one-site --submit"} {
 		t.Run("throughput "+flags, func(t *testing.T) {
