@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
 const (
@@ -44,6 +46,7 @@ func (n *Node) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+statusPath, n.requirePeer(n.serveStatus))
 	mux.Handle("GET "+raftPath, n.requirePeer(n.streams.serveUpgrade))
+	mux.Handle("PUT "+stagedPath+"/{history}", httpserver.LimitStalls(n.getTimeouts().dial, n.requirePeer(n.receiveStagedCheckpoint)))
 	return mux
 }
 

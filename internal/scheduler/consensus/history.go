@@ -17,7 +17,7 @@ import (
 
 const (
 	nextHistoryFileName = "next-history.json"
-	// stagedPrefix and a history ID name the directory with the first checkpoint of that history, if this node made it.
+	// stagedPrefix and a history ID name the directory with the first checkpoint of that history, if this node made or received it.
 	stagedPrefix = "staged-"
 	// supersededDirectoryName holds the log and the checkpoint of the previous history.
 	supersededDirectoryName = "superseded"

@@ -89,6 +89,7 @@ func Open(config Config) (*Node, error) {
 	n.close = sync.OnceValue(n.shutDown)
 	n.streams = &streamLayer{node: n, accepted: make(chan *peerConnection)}
 	n.transport = newTransport(n)
+	n.archive.lock = make(chan struct{}, 1)
 	if n.archive.isAbsent.Store(config.ReadSeal == nil); config.ReadSeal != nil {
 		n.goroutines.Go(n.watchArchive)
 	}

@@ -79,6 +79,10 @@ type Recovery struct {
 	MajorityDiskURL string
 	// HasNewestLog means that no reachable member's log ends after this node's.
 	HasNewestLog bool
+
+	// copyContext and copies belong to staged_copy.go.
+	copyContext context.Context
+	copies      sync.WaitGroup
 }
 
 // IsSuperseded reports whether this node has yet to join historyID.
@@ -87,13 +91,16 @@ func (r *Recovery) IsSuperseded(historyID string) bool { return r.node.isSuperse
 // StageHistory stores the first state of a new history, which this node adopts once the archive has its seal.
 func (r *Recovery) StageHistory(epoch uint64, first Checkpoint) (historyID string, err error) {
 	historyID = fmt.Sprintf(sealedHistoryFormat, epoch, rand.Text())
-	return historyID, r.node.store.stageHistory(historyID, first)
+	if err = r.node.store.stageHistory(historyID, first); err == nil {
+		r.startStagedCopies(historyID)
+	}
+	return historyID, err
 }
 
 // archiveState is what a node knows of the archive.
 type archiveState struct {
-	// mutex serializes the calls of Config.ReadSeal and the recoveries.
-	mutex sync.Mutex
+	// lock serializes the calls of Config.ReadSeal, the recoveries and the staging. Its holder may wait for a peer.
+	lock chan struct{}
 	// isAbsent means that the store has just answered that it has no archive.
 	isAbsent atomic.Bool
 	// expectsSeal makes a node read the seal although it has a leader.
@@ -107,6 +114,11 @@ type archiveState struct {
 	attemptCount atomic.Uint32
 	// nominee is the member that should recover, and the others are the last failures. Each may be nil.
 	nominee, readProblem, recoveryProblem atomic.Pointer[string]
+}
+
+func (a *archiveState) acquireLock() (release func()) {
+	a.lock <- struct{}{}
+	return func() { <-a.lock }
 }
 
 func loadString(pointer *atomic.Pointer[string]) string {
@@ -157,8 +169,7 @@ func (r *Recovery) IsCopy() bool { return r.CopyID != "" }
 
 // Recover calls seal, which is like Config.Recover, whether or not the members have a leader.
 func (n *Node) Recover(ctx context.Context, seal func(context.Context, *Recovery) error) error {
-	n.archive.mutex.Lock()
-	defer n.archive.mutex.Unlock()
+	defer n.archive.acquireLock()()
 	if err := n.ctx.Err(); err != nil {
 		return err
 	}
@@ -168,7 +179,7 @@ func (n *Node) Recover(ctx context.Context, seal func(context.Context, *Recovery
 	if len(recovery.FounderIDs) <= memberCount/2 {
 		return errors.New("a recovery needs two schedulers with working disks")
 	}
-	return seal(ctx, recovery)
+	return recovery.runWithStagedCopies(ctx, seal)
 }
 
 func (n *Node) newRecoveryInput(statuses []*nodeStatus) *Recovery {
@@ -356,8 +367,7 @@ func (a *archiveState) getProblem() string {
 
 // followSeal stops this node if the archive has a newer history. Otherwise it returns the result of Config.ReadSeal.
 func (n *Node) followSeal() (*Seal, error) {
-	n.archive.mutex.Lock()
-	defer n.archive.mutex.Unlock()
+	defer n.archive.acquireLock()()
 	seal, err := n.config.ReadSeal(n.ctx)
 	if n.archive.isAbsent.Store(seal == nil && err == nil); err != nil {
 		return nil, err
