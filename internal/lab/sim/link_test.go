@@ -149,6 +149,31 @@ func TestSimulatorPredictsTheThreeSiteRun(t *testing.T) {
 	checkThreeSiteTimes(t, scenario.DefaultArchiveWriteTime/2)
 }
 
+// The expected times are those of journal/small-changes.md, from `testbed append`.
+func TestSimulatorPredictsASmallAppendOnThreeSites(t *testing.T) {
+	seconds := measureChanges(t, parseText(t, `
+warmup: 10s
+duration: 40s
+settle: 5s
+network_latency: 1ms
+origin_first_byte: 50ms
+sites:
+  - {name: america, share: 1, round_trip: {europe: 90ms, asia: 180ms}}
+  - {name: europe, share: 1, round_trip: {asia: 220ms}}
+  - {name: asia, share: 1}
+gateways: 3
+workers: [{count: 30, capacity: 20GB, download_budget: 50GB/h}]
+datasets: [{name: head, chunks: 1, chunk_size: 50kB, replicas: 3}]
+events: [{at: 0s, action: append_chunks, count: 1, every: 2s, times: 20}]`))[scenario.AppendChunks]
+	// The longest is the dataset's first chunk, which waits for the cluster's start.
+	require.Len(t, seconds, 21)
+	seconds = seconds[:20]
+	median, worst := seconds[len(seconds)/2], slices.Max(seconds)
+	t.Logf("median %.2f s, worst %.2f s of %d", median, worst, len(seconds))
+	assert.InEpsilon(t, 0.91, median, 0.2)
+	assert.InEpsilon(t, 0.94, worst, 0.2)
+}
+
 func checkThreeSiteTimes(t *testing.T, addedTime time.Duration) {
 	const tolerance = 0.2
 	editSpec := loadScenario(t, "sites/edits")
