@@ -57,7 +57,14 @@ func (t *workerTracker) awaitsProbe(now time.Duration) bool {
 
 // probeAhead starts the probe that an urgent download will need at its end, so that no publication waits for it.
 func (l *leader) probeAhead(tracker *workerTracker, reason pb.Reason, now time.Duration) {
-	if r := &tracker.reachability; !nodeprotocol.Precedes(pb.Reason_REASON_CHANGE, reason) && now+l.getProbeLeadTime() >= r.validUntil && tracker.worker.IsReachable() {
+	leadTime := l.getProbeLeadTime()
+	if reason == pb.Reason_REASON_APPENDS {
+		// A stream of appends reaches every worker, and the whole lead time would double its probes.
+		leadTime = min(leadTime, l.settings.Cycle)
+	} else if nodeprotocol.Precedes(pb.Reason_REASON_CHANGE, reason) {
+		return
+	}
+	if r := &tracker.reachability; now+leadTime >= r.validUntil && tracker.worker.IsReachable() {
 		r.periodicProbeAt, r.isNextProbeAwaited = now, true
 		l.probeWorker(tracker, now)
 		r.isNextProbeAwaited = false

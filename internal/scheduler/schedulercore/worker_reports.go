@@ -139,7 +139,10 @@ func (l *leader) addWorkerOperations(step *planner.Step) {
 		countBefore := len(step.Operations)
 		l.addStatusOperations(step, tracker)
 		var report *pb.WorkerReport
-		if tracker.report != nil && !tracker.awaitsProbe(step.Now) {
+		if tracker.awaitsProbe(step.Now) {
+			// The last probe may have expired since the report.
+			l.probeWorker(tracker, step.Now)
+		} else if tracker.report != nil {
 			report, tracker.report = tracker.report, nil
 			l.addReportOperations(step, tracker.worker, report)
 		}
