@@ -72,7 +72,8 @@ disk_loss or clock_step), and Unix seconds, of which "to" is optional:
 		if err = errors.Join(err, closeHistory()); err != nil {
 			return err
 		}
-		return errors.Join(scenarioFlags.writeReport(result.Report), result.Verdict.Queries.CheckSent(), writeBreakdown(*breakdownPath, result))
+		return errors.Join(scenarioFlags.writeReport(result.Report), result.Verdict.Queries.CheckSent(),
+			writeBreakdown(*breakdownPath, result))
 	}
 	return command
 }
@@ -94,7 +95,8 @@ func addExternalFlags(command *cobra.Command) func() (*bench.External, error) {
 	flags := command.Flags()
 	configPath := flags.String(configFlag, "", "running cluster: the administrator's client `FILE`, with gateway URLs")
 	flags.StringVar(&external.OriginListen, "origin-listen", "", "running cluster: serve the generated data on `HOST:PORT`")
-	flags.StringVar(&external.OriginURL, "origin-url", "", "running cluster: its origin's `URL`: s3://objects if --origin-listen is its S3 endpoint (default: plain HTTP)")
+	flags.StringVar(&external.OriginURL, "origin-url", "",
+		"running cluster: its origin's `URL`: s3://objects if --origin-listen is its S3 endpoint (default: plain HTTP)")
 	flags.StringArrayVar(&external.ObserverTokens, "observer-token", nil, "running cluster: a join `TOKEN` of the gateway role; repeatable")
 	flags.StringArrayVar(&external.SchedulerMetricsURLs, "scheduler-metrics", nil, "running cluster: a scheduler's metrics `URL`, for the cycle time; repeatable")
 	flags.StringArrayVar(&external.GatewaySites, "gateway-site", nil, "running cluster: the `SITE` of each gateway of --config, in order; repeatable")

@@ -38,7 +38,8 @@ type Options struct {
 	SharesMachine bool
 	// BreaksDown fills Result.Breakdown.
 	BreaksDown bool
-	// ScheduleStart, if not nil, is called once the initial chunks are loaded. It returns the start of the measured period, which the warmup precedes.
+	// ScheduleStart, if not nil, is called once the initial chunks are loaded. It returns the start of the measured
+	// period, which the warmup precedes.
 	ScheduleStart func(chunkCount int) (time.Time, error)
 	// External selects a running cluster instead of local processes.
 	External *External

@@ -92,7 +92,11 @@ func (d *externalDeployment) open(ctx context.Context) (result endpoints, err er
 	}
 	if d.OriginURL != httporigin.BucketURL {
 		if d.run.options.UsesPutCommand {
-			return result, fmt.Errorf("chunk put needs the origin URL %s, with the schedulers' S3 endpoint at %s", httporigin.BucketURL, d.OriginListen)
+			return result, fmt.Errorf(
+				"chunk put needs the origin URL %s, with the schedulers' S3 endpoint at %s",
+				httporigin.BucketURL,
+				d.OriginListen,
+			)
 		}
 		d.run.printProgress("the origin %s attests no checksum, unlike %s", result.originURL, httporigin.BucketURL)
 	}

@@ -137,7 +137,10 @@ func (d *localDeployment) startCluster() (err error) {
 				return []string{"GOMAXPROCS=1"}
 			}
 			peerCount := map[localcluster.Role]int{localcluster.RoleWorker: workerCount, localcluster.RoleGateway: r.scenario.Gateways}[node.Role]
-			return append(s3mock.ListClientVariables(r.origin.URL()), fmt.Sprintf("GOMAXPROCS=%d", max(2, d.processorCount/max(1, peerCount))))
+			return append(
+				s3mock.ListClientVariables(r.origin.URL()),
+				fmt.Sprintf("GOMAXPROCS=%d", max(2, d.processorCount/max(1, peerCount))),
+			)
 		},
 	})
 	return err
@@ -147,7 +150,10 @@ func (d *localDeployment) describeEndpoints() (result endpoints, err error) {
 	if result.client, err = d.cluster.GetClientConfig(); err != nil {
 		return result, err
 	}
-	result.originURL, result.clientConfigPath = httporigin.BucketURL, filepath.Join(d.run.directory, localcluster.ClientConfigFile)
+	result.originURL, result.clientConfigPath = httporigin.BucketURL, filepath.Join(
+		d.run.directory,
+		localcluster.ClientConfigFile,
+	)
 	for _, node := range d.cluster.ListNodes(localcluster.RoleGateway) {
 		result.gateways = append(result.gateways, load.Gateway{Name: node.Name, URL: node.URL(), Site: node.Site})
 	}

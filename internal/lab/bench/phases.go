@@ -208,7 +208,15 @@ func (r *run) loadInitialChunks() error {
 		previous := remaining
 		hasProgressed := waitUntil(r.ctx, timeout, func() bool { remaining, _ = r.changes.Count(); return remaining < previous })
 		if !hasProgressed {
-			return cmp.Or(r.ctx.Err(), fmt.Errorf("the initial load made no progress for %s with %d changes left: %s", timeout, remaining, r.explainStall()))
+			return cmp.Or(
+				r.ctx.Err(),
+				fmt.Errorf(
+					"the initial load made no progress for %s with %d changes left: %s",
+					timeout,
+					remaining,
+					r.explainStall(),
+				),
+			)
 		}
 	}
 	return r.publisher.FinishInitialLoad(r.ctx)

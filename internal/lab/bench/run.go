@@ -154,8 +154,12 @@ func (r *run) printProgress(format string, arguments ...any) {
 
 func (r *run) startOrigin(address string) (err error) {
 	r.origin, err = httporigin.Start(address, httporigin.Config{
-		Store: r.store, FirstByteDelay: r.scenario.OriginFirstByte, Directory: r.directory, Checksums: r.scenario.OriginChecksums,
-		OnDownload: r.observeDownload, OnCheck: r.recorder.AddOriginCheckBytes,
+		Store:          r.store,
+		FirstByteDelay: r.scenario.OriginFirstByte,
+		Directory:      r.directory,
+		Checksums:      r.scenario.OriginChecksums,
+		OnDownload:     r.observeDownload,
+		OnCheck:        r.recorder.AddOriginCheckBytes,
 	})
 	return err
 }
@@ -167,7 +171,13 @@ func (r *run) preparePutCommand(clientConfigPath string) (*publisher.PutCommand,
 	}
 	executable, err := os.Executable()
 	return &publisher.PutCommand{
-		Binary: cmp.Or(r.options.Binary, executable), ClientConfigPath: clientConfigPath, Directory: r.directory, Uploads: &r.origin.Uploads,
+		Binary: cmp.Or(
+			r.options.Binary,
+			executable,
+		),
+		ClientConfigPath: clientConfigPath,
+		Directory:        r.directory,
+		Uploads:          &r.origin.Uploads,
 	}, err
 }
 

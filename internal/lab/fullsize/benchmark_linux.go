@@ -66,9 +66,13 @@ func (h *hostRun) writeResult(name string, value any) error {
 func (h *hostRun) runBenchmark(ctx context.Context) error {
 	var current atomic.Pointer[progress]
 	current.Store(&progress{})
-	err := startServer(ctx, joinAddress(h.address, progressPort), http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(response).Encode(current.Load()) // The host asks again.
-	}))
+	err := startServer(
+		ctx,
+		joinAddress(h.address, progressPort),
+		http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(response).Encode(current.Load()) // The host asks again.
+		}),
+	)
 	if err != nil {
 		return err
 	}
@@ -93,7 +97,10 @@ func (h *hostRun) describeCluster() (_ *bench.External, err error) {
 			return nil, err
 		}
 		cluster.ObserverTokens = append(cluster.ObserverTokens, token)
-		cluster.SchedulerMetricsURLs = append(cluster.SchedulerMetricsURLs, "http://"+node.GetMetricsAddress()+"/metrics")
+		cluster.SchedulerMetricsURLs = append(
+			cluster.SchedulerMetricsURLs,
+			"http://"+node.GetMetricsAddress()+"/metrics",
+		)
 	}
 	cluster.Client, err = h.LoadClientConfig()
 	return cluster, err
@@ -114,9 +121,17 @@ func (h *hostRun) measure(ctx context.Context, announceStart func(time.Time)) er
 		return err
 	}
 	result, err := bench.Run(ctx, h.getWorkload(), bench.Options{
-		Binary: h.getPath(nodeProgram), Directory: h.dataDirectory, Progress: os.Stderr, BreaksDown: true, External: cluster,
+		Binary: h.getPath(
+			nodeProgram,
+		),
+		Directory:  h.dataDirectory,
+		Progress:   os.Stderr,
+		BreaksDown: true,
+		External:   cluster,
 		ScheduleStart: func(chunkCount int) (time.Time, error) {
-			start := time.Now().Add(minSetupTime + time.Duration(chunkCount)*setupTimePerChunk + h.Scenario.Warmup).Truncate(time.Second)
+			start := time.Now().
+				Add(minSetupTime + time.Duration(chunkCount)*setupTimePerChunk + h.Scenario.Warmup).
+				Truncate(time.Second)
 			announceStart(start)
 			return start, h.writeFaults(cluster.FaultsPath, start)
 		},
@@ -151,7 +166,9 @@ func (h *hostRun) sendLoad(ctx context.Context, startUnix int64) (err error) {
 		return err
 	}
 	share.Client.Gateways = inventory.ListGatewayURLs(h.selectOwn(h.Gateways))
-	if share.ObserverToken, err = h.CreateToken(pki.Identity{Role: pki.RoleGateway, Name: fmt.Sprint("share-", share.Number)}); err != nil {
+	if share.ObserverToken, err = h.CreateToken(
+		pki.Identity{Role: pki.RoleGateway, Name: fmt.Sprint("share-", share.Number)},
+	); err != nil {
 		return err
 	}
 	report, err := bench.RunShare(ctx, h.getWorkload(), share)

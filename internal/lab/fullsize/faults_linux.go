@@ -26,7 +26,8 @@ import (
 
 const (
 	faultsFile = "faults.jsonl"
-	// clockTolerance is the most by which the hosts' clocks may differ, and restartTime the most that a node needs to return.
+	// clockTolerance is the most by which the hosts' clocks may differ, and restartTime the most that a node needs to
+	// return.
 	clockTolerance, restartTime = time.Second, 10 * time.Second
 	// leaderLookupTime is how long before a fault of a scheduler each of their hosts asks for the leader.
 	leaderLookupTime = 2 * time.Second
@@ -48,7 +49,12 @@ func checkFaults(spec *scenario.Scenario) error {
 		case event.Background:
 			return errors.New("churn is not supported on separate hosts")
 		case !isSupported || event.Select != scenario.SelectRandom || event.Disk != scenario.DiskIntact:
-			return fmt.Errorf("line %d: separate hosts support only %v and %v, without the keys select and disk", event.Line, pauseActions, crashActions)
+			return fmt.Errorf(
+				"line %d: separate hosts support only %v and %v, without the keys select and disk",
+				event.Line,
+				pauseActions,
+				crashActions,
+			)
 		}
 	}
 	return nil
@@ -74,7 +80,10 @@ func (p *faultPlan) selectTargets(event scenario.Event, leader int) (targets []i
 	switch {
 	case event.Target != "":
 		nodes = p.Schedulers
-		indexes = slices.DeleteFunc(scenario.SelectSchedulers(event, leader, isFree), func(index int) bool { return !isFree(index) })
+		indexes = slices.DeleteFunc(
+			scenario.SelectSchedulers(event, leader, isFree),
+			func(index int) bool { return !isFree(index) },
+		)
 	case event.Action == scenario.CrashGateways:
 		nodes = p.Gateways
 		indexes = scenario.SelectNodes(event, len(nodes), isFree)
@@ -101,7 +110,10 @@ func (k *kit) writeFaults(path string, start time.Time) error {
 	for _, event := range listFaults(k.Scenario) {
 		for _, node := range plan.selectTargets(event, -1) {
 			fault := faults.ExternalFault{
-				Node: node.Name, Effect: checker.EffectDown, From: getUnixSeconds(event.At - clockTolerance), To: getUnixSeconds(k.getFaultEnd(event)),
+				Node:   node.Name,
+				Effect: checker.EffectDown,
+				From:   getUnixSeconds(event.At - clockTolerance),
+				To:     getUnixSeconds(k.getFaultEnd(event)),
 			}
 			if node.Role == pki.RoleGateway {
 				fault.Node = inventory.ListGatewayURLs([]inventory.Node{node})[0]

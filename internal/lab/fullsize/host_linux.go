@@ -52,7 +52,12 @@ func runHost(ctx context.Context, kitDirectory, address, resultDirectory, tempor
 	if len(k.mirrors) > 0 && os.Getenv(mountVariable) == "" {
 		return sitenetwork.RunAgain(ctx, 0, mountVariable)
 	}
-	h := &hostRun{kit: k, address: address, resultDirectory: filepath.Join(resultDirectory, address), processes: map[string]*exec.Cmd{}}
+	h := &hostRun{
+		kit:             k,
+		address:         address,
+		resultDirectory: filepath.Join(resultDirectory, address),
+		processes:       map[string]*exec.Cmd{},
+	}
 	if err := os.MkdirAll(h.resultDirectory, 0o755); err != nil {
 		return err
 	}
@@ -112,7 +117,11 @@ func (h *hostRun) resolveOriginName() error {
 		return nil
 	}
 	path := filepath.Join(h.dataDirectory, hostsFile)
-	err := os.WriteFile(path, fmt.Appendf(nil, "127.0.0.1 localhost\n%s %s\n", h.findOrigin(h.address), mirroredOriginName), 0o644)
+	err := os.WriteFile(
+		path,
+		fmt.Appendf(nil, "127.0.0.1 localhost\n%s %s\n", h.findOrigin(h.address), mirroredOriginName),
+		0o644,
+	)
 	if err == nil {
 		err = unix.Mount(path, "/etc/hosts", "", unix.MS_BIND, "")
 	}
@@ -149,7 +158,13 @@ func (h *hostRun) startNode(node inventory.Node) error {
 		return err
 	}
 	if node.Role == pki.RoleScheduler {
-		command.Args = append(command.Args, "--origin", httporigin.BucketURL, "--archive", "http://"+joinAddress(h.benchAddress, archivePort))
+		command.Args = append(
+			command.Args,
+			"--origin",
+			httporigin.BucketURL,
+			"--archive",
+			"http://"+joinAddress(h.benchAddress, archivePort),
+		)
 		command.Env = append(command.Env, s3mock.ListClientVariables(h.getOriginEndpoint())...)
 	}
 	return h.startProcess(node.Name, command)

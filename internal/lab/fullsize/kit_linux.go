@@ -49,7 +49,11 @@ func parseHosts(text []byte, spec *scenario.Scenario) (hosts []inventory.Host, _
 			continue
 		}
 		if len(fields) != 3 || !slices.Contains(roles, pki.Role(fields[0])) {
-			return nil, fmt.Errorf("hosts, line %d: expected ROLE SITE ADDRESS, with one of the roles %v", index+1, roles)
+			return nil, fmt.Errorf(
+				"hosts, line %d: expected ROLE SITE ADDRESS, with one of the roles %v",
+				index+1,
+				roles,
+			)
 		}
 		host := inventory.Host{Role: pki.Role(fields[0]), Address: fields[2]}
 		if spec.Sites[0].Name != "" {
@@ -82,7 +86,10 @@ func newKit(directory, scenarioPath string, hostsText []byte) (*kit, error) {
 		return nil, err
 	}
 	benchAddresses := k.listAddresses(roleBench)
-	if k.mirrors = k.listAddresses(roleMirror); len(benchAddresses) != 1 || slices.Contains(k.mirrors, benchAddresses[0]) {
+	if k.mirrors = k.listAddresses(
+		roleMirror,
+	); len(benchAddresses) != 1 ||
+		slices.Contains(k.mirrors, benchAddresses[0]) {
 		return nil, fmt.Errorf("the role bench is on %v: expected one host that is no mirror", benchAddresses)
 	}
 	k.benchAddress = benchAddresses[0]
@@ -111,7 +118,8 @@ func createKit(directory, scenarioPath string, hostsText []byte, binary string) 
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return err
 	}
-	for name, source := range map[string]string{scenarioFile: scenarioPath, nodeProgram: binary, kitProgram: executable} {
+	sources := map[string]string{scenarioFile: scenarioPath, nodeProgram: binary, kitProgram: executable}
+	for name, source := range sources {
 		content, err := os.ReadFile(source)
 		if err = errors.Join(err, os.WriteFile(k.getPath(name), content, 0o700)); err != nil {
 			return err
@@ -136,7 +144,8 @@ func (k *kit) getOriginEndpoint() string {
 	return "http://" + joinAddress(k.benchAddress, originPort)
 }
 
-// findOrigin returns the address of the mirror that serves a host. The others use the benchmark's origin, which counts their reads.
+// findOrigin returns the address of the mirror that serves a host. The others use the benchmark's origin, which counts
+// their reads.
 func (k *kit) findOrigin(address string) string {
 	if index := slices.Index(k.listAddresses(pki.RoleWorker), address); index >= 0 && len(k.mirrors) > 0 {
 		return k.mirrors[index%len(k.mirrors)]

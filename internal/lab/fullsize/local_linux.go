@@ -17,13 +17,26 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
-// addHosts returns the hosts file of a bench host, a mirror, three schedulers, and a host for each site's workers and gateways.
-func addHosts(network *sitenetwork.Network, spec *scenario.Scenario) (hosts []*sitenetwork.Host, text []byte, err error) {
+// addHosts returns the hosts file of a bench host, a mirror, three schedulers, and a host for each site's workers and
+// gateways.
+func addHosts(
+	network *sitenetwork.Network,
+	spec *scenario.Scenario,
+) (hosts []*sitenetwork.Host, text []byte, err error) {
 	addHost := func(role pki.Role, site int) {
 		if err == nil {
 			var host *sitenetwork.Host
 			host, err = network.AddHost(site)
-			hosts, text = append(hosts, host), fmt.Appendf(text, "%s %s %s\n", role, cmp.Or(spec.Sites[site].Name, "main"), host.Address)
+			hosts, text = append(
+				hosts,
+				host,
+			), fmt.Appendf(
+				text,
+				"%s %s %s\n",
+				role,
+				cmp.Or(spec.Sites[site].Name, "main"),
+				host.Address,
+			)
 		}
 	}
 	addHost(roleBench, scenario.OriginSite)
@@ -66,7 +79,16 @@ func runLocally(ctx context.Context, scenarioPath, resultDirectory, binary strin
 	}
 	var runs errgroup.Group
 	for _, host := range hosts {
-		command := exec.CommandContext(ctx, filepath.Join(kitDirectory, kitProgram), "run", kitDirectory, host.Address, resultDirectory, "--temp-dir", directory)
+		command := exec.CommandContext(
+			ctx,
+			filepath.Join(kitDirectory, kitProgram),
+			"run",
+			kitDirectory,
+			host.Address,
+			resultDirectory,
+			"--temp-dir",
+			directory,
+		)
 		command.Stderr, command.Cancel = os.Stderr, func() error { return command.Process.Signal(syscall.SIGTERM) }
 		if err := host.StartCommand(command); err != nil {
 			return err

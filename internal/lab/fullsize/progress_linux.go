@@ -12,7 +12,8 @@ import (
 
 const (
 	progressPollInterval = 500 * time.Millisecond
-	// startTimeout is how far apart the hosts may start, and silenceTimeout how long the bench host may be silent afterwards.
+	// startTimeout is how far apart the hosts may start, and silenceTimeout how long the bench host may be silent
+	// afterwards.
 	startTimeout, silenceTimeout = 15 * time.Minute, 2 * time.Minute
 )
 

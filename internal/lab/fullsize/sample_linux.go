@@ -45,7 +45,12 @@ func (h *hostRun) writeSamples(ctx context.Context) {
 		}
 	}
 	for now := range ctxtime.Tick(ctx, sampleInterval) {
-		s := sample{Time: now, Roles: strings.Join(roles, "+"), Counters: map[string]float64{}, Gauges: map[string]float64{}}
+		s := sample{
+			Time:     now,
+			Roles:    strings.Join(roles, "+"),
+			Counters: map[string]float64{},
+			Gauges:   map[string]float64{},
+		}
 		for group, processIDs := range h.listProcessIDs() {
 			s.addProcesses(group, processIDs)
 		}

@@ -107,7 +107,9 @@ var phases = []phase{
 func printChanges(output io.Writer, breakdown *measure.Breakdown, p period) {
 	groups := map[string][]*measure.ChangeTrace{}
 	for _, change := range breakdown.Changes {
-		if name := change.Kind + " of " + change.Dataset; p.contains(time.Duration((change.Submitted - breakdown.MeasuredFrom) * float64(time.Second))) {
+		if name := change.Kind + " of " + change.Dataset; p.contains(
+			time.Duration((change.Submitted - breakdown.MeasuredFrom) * float64(time.Second)),
+		) {
 			groups[name] = append(groups[name], change)
 		}
 	}
@@ -130,7 +132,12 @@ func printChanges(output io.Writer, breakdown *measure.Breakdown, p period) {
 				}
 				medians = append(medians, fmt.Sprintf("%.2f", report.Summarize(quantiles).P50))
 			}
-			fmt.Fprintf(output, "    %s, median s of the first, half, 90%% and last: %s\n", phase.name, strings.Join(medians, ", "))
+			fmt.Fprintf(
+				output,
+				"    %s, median s of the first, half, 90%% and last: %s\n",
+				phase.name,
+				strings.Join(medians, ", "),
+			)
 		}
 	}
 }
@@ -139,7 +146,10 @@ func printResources(output io.Writer, samplesByHost [][]*sample, start time.Time
 	// values is by the hosts' roles, and then by the figure's name.
 	values := map[string]map[string][]float64{}
 	for _, samples := range samplesByHost {
-		samples = slices.DeleteFunc(slices.Clone(samples), func(s *sample) bool { return !p.contains(s.Time.Sub(start)) })
+		samples = slices.DeleteFunc(
+			slices.Clone(samples),
+			func(s *sample) bool { return !p.contains(s.Time.Sub(start)) },
+		)
 		if len(samples) < 2 {
 			continue
 		}

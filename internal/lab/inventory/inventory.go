@@ -66,7 +66,10 @@ func New(spec *scenario.Scenario, hosts []Host, directory string) (*Inventory, e
 	var missing []string
 	placeNode := func(role pki.Role, site int, name string) Node {
 		kind := Host{Role: role, Site: site}
-		candidates := slices.DeleteFunc(slices.Clone(hosts), func(host Host) bool { return host.Role != role || host.Site != site })
+		candidates := slices.DeleteFunc(
+			slices.Clone(hosts),
+			func(host Host) bool { return host.Role != role || host.Site != site },
+		)
 		if siteCounts[kind]++; len(candidates) == 0 {
 			missing = append(missing, fmt.Sprintf("%s at site %q", role, spec.Sites[site].Name))
 			return Node{}
@@ -77,10 +80,16 @@ func New(spec *scenario.Scenario, hosts []Host, directory string) (*Inventory, e
 		return Node{Host: host, Name: name, Port: firstPorts[role] + hostCounts[machine] - 1}
 	}
 	for index := range scenario.SchedulerCount {
-		inventory.Schedulers = append(inventory.Schedulers, placeNode(pki.RoleScheduler, spec.GetSchedulerSite(index), fmt.Sprint("scheduler-", index+1)))
+		inventory.Schedulers = append(
+			inventory.Schedulers,
+			placeNode(pki.RoleScheduler, spec.GetSchedulerSite(index), fmt.Sprint("scheduler-", index+1)),
+		)
 	}
 	for index, site := range spec.ListGatewaySites() {
-		inventory.Gateways = append(inventory.Gateways, placeNode(pki.RoleGateway, site, fmt.Sprint("gateway-", index+1)))
+		inventory.Gateways = append(
+			inventory.Gateways,
+			placeNode(pki.RoleGateway, site, fmt.Sprint("gateway-", index+1)),
+		)
 	}
 	for _, worker := range spec.NewFleet().Workers {
 		node := placeNode(pki.RoleWorker, worker.Site, worker.Name)
@@ -140,7 +149,10 @@ func (i *Inventory) CreateToken(identity pki.Identity) (string, error) {
 func (i *Inventory) BuildCommand(binary string, node Node, dataDirectory string) (*exec.Cmd, error) {
 	command := exec.Command(binary, string(node.Role), "--data-dir", filepath.Join(dataDirectory, node.Name),
 		"--listen", node.GetAddress(), "--metrics-listen", node.GetMetricsAddress(), "--profiling")
-	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "CHUNKSCHED_") })
+	command.Env = slices.DeleteFunc(
+		os.Environ(),
+		func(entry string) bool { return strings.HasPrefix(entry, "CHUNKSCHED_") },
+	)
 	// Nodes that share a machine must not see each other's marks.
 	command.Env = append(command.Env, "RUNTIME_DIRECTORY="+filepath.Join(dataDirectory, "runtime-"+node.Name))
 	addFlags := func(flags ...string) { command.Args = append(command.Args, flags...) }

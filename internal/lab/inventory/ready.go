@@ -22,7 +22,13 @@ func WaitUntilReady(ctx context.Context, nodes []Node, timeout time.Duration) er
 			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 		})
 		if !isReady {
-			return fmt.Errorf("%s on %s is not ready within %s: %w", node.Name, node.Address, timeout, context.Cause(ctx))
+			return fmt.Errorf(
+				"%s on %s is not ready within %s: %w",
+				node.Name,
+				node.Address,
+				timeout,
+				context.Cause(ctx),
+			)
 		}
 	}
 	return nil

@@ -67,7 +67,10 @@ func (a timeAxis) listTicks() (ticks []tick) {
 	}
 	step := roundUpStep(float64(a) / unitSeconds / (2 * tickCount))
 	for index := 0.0; index*step*unitSeconds <= float64(a); index++ {
-		ticks = append(ticks, tick{a.getPosition(index * step * unitSeconds), fmt.Sprintf("%.4g %s", index*step, unitName)})
+		ticks = append(
+			ticks,
+			tick{a.getPosition(index * step * unitSeconds), fmt.Sprintf("%.4g %s", index*step, unitName)},
+		)
 	}
 	return ticks
 }

@@ -160,8 +160,14 @@ func (p *placement) addChunk(routing *pb.RoutingChunk) *visibleChunk {
 		return nil
 	}
 	chunk := &visibleChunk{
-		version: routing.Version, start: routing.Start, end: routing.End, size: routing.Size, replicas: make([]listedReplica, 0, len(routing.Replicas)),
-		dataset: int16(dataset), floor: int16(p.scenario.Datasets[dataset].Replicas), isPart: routing.Parent != 0,
+		version:  routing.Version,
+		start:    routing.Start,
+		end:      routing.End,
+		size:     routing.Size,
+		replicas: make([]listedReplica, 0, len(routing.Replicas)),
+		dataset:  int16(dataset),
+		floor:    int16(p.scenario.Datasets[dataset].Replicas),
+		isPart:   routing.Parent != 0,
 	}
 	_, chunk.isSplit = p.splitSince[chunk.version]
 	p.chunks[routing.Version] = chunk

@@ -185,7 +185,14 @@ func TestOutputFormats(t *testing.T) {
 	recorder.AddSample(Gauges{}, 2*second)
 	report := recorder.Finish(second, 2*second)
 	assert.Equal(t, 1, report.CountViolations())
-	assert.Equal(t, Queries{QueryCounts: QueryCounts{Total: 2, Failed: 1, FailedOverload: 1}, LatencySeconds: Distribution{1, 1, 1, 1, 1}}, report.Queries)
+	assert.Equal(
+		t,
+		Queries{
+			QueryCounts:    QueryCounts{Total: 2, Failed: 1, FailedOverload: 1},
+			LatencySeconds: Distribution{1, 1, 1, 1, 1},
+		},
+		report.Queries,
+	)
 
 	var text, page bytes.Buffer
 	encoded, err := json.Marshal(report)

@@ -91,7 +91,12 @@ func New(config Config) (*Server, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Server{config: config, file: file, objects: map[string]*Object{}, uploads: map[string]map[int]*Object{}}, nil
+	return &Server{
+		config:  config,
+		file:    file,
+		objects: map[string]*Object{},
+		uploads: map[string]map[int]*Object{},
+	}, nil
 }
 
 // Close frees the uploaded bytes.
@@ -224,7 +229,12 @@ type listing struct {
 // listObjects is ListObjectsV2 without a delimiter. A continuation token is the last key of its page.
 func (s *Server) listObjects(response http.ResponseWriter, request *http.Request) {
 	query, bucketPath := request.URL.Query(), strings.TrimSuffix(request.URL.Path, "/")+"/"
-	prefix, after := bucketPath+query.Get("prefix"), bucketPath+max(query.Get("start-after"), query.Get("continuation-token"))
+	prefix, after := bucketPath+query.Get(
+		"prefix",
+	), bucketPath+max(
+		query.Get("start-after"),
+		query.Get("continuation-token"),
+	)
 	var page listing
 	s.mutex.Lock()
 	first, _ := slices.BinarySearch(s.paths, max(prefix, after+"\x00"))
@@ -236,7 +246,10 @@ func (s *Server) listObjects(response http.ResponseWriter, request *http.Request
 			page.NextContinuationToken = page.Contents[maxListedKeys-1].Key
 			break
 		}
-		page.Contents = append(page.Contents, listedObject{path[len(bucketPath):], s.objects[path].Size, modificationTime.UTC()})
+		page.Contents = append(
+			page.Contents,
+			listedObject{path[len(bucketPath):], s.objects[path].Size, modificationTime.UTC()},
+		)
 	}
 	s.mutex.Unlock()
 	writeXML(response, page)

@@ -54,8 +54,16 @@ func TestMultipartUploadAttestsTheConfiguredChecksum(t *testing.T) {
 		require.NoError(t, err)
 		var parts []minio.CompletePart
 		for data := range slices.Chunk(content, 300_000) {
-			part, err := client.PutObjectPart(ctx, "bucket", "key", id, len(parts)+1, bytes.NewReader(data), int64(len(data)),
-				minio.PutObjectPartOptions{DisableContentSha256: true})
+			part, err := client.PutObjectPart(
+				ctx,
+				"bucket",
+				"key",
+				id,
+				len(parts)+1,
+				bytes.NewReader(data),
+				int64(len(data)),
+				minio.PutObjectPartOptions{DisableContentSha256: true},
+			)
 			require.NoError(t, err)
 			parts = append(parts, minio.CompletePart{PartNumber: part.PartNumber, ETag: part.ETag})
 		}
@@ -100,12 +108,22 @@ func TestListingSpansPagesAndOmitsDeletedObjects(t *testing.T) {
 		keys = append(keys, fmt.Sprintf("b/%04d", index))
 	}
 	for _, key := range keys {
-		_, err := client.PutObject(t.Context(), "bucket", key, strings.NewReader("x"), 1, "", "", minio.PutObjectOptions{DisableContentSha256: true})
+		_, err := client.PutObject(
+			t.Context(),
+			"bucket",
+			key,
+			strings.NewReader("x"),
+			1,
+			"",
+			"",
+			minio.PutObjectOptions{DisableContentSha256: true},
+		)
 		require.NoError(t, err)
 	}
 	require.NoError(t, client.RemoveObject(t.Context(), "bucket", "b/0001", minio.RemoveObjectOptions{}))
 	var listed []string
-	for object := range client.ListObjectsIter(t.Context(), "bucket", minio.ListObjectsOptions{Prefix: "b/", StartAfter: "b/0000", Recursive: true}) {
+	options := minio.ListObjectsOptions{Prefix: "b/", StartAfter: "b/0000", Recursive: true}
+	for object := range client.ListObjectsIter(t.Context(), "bucket", options) {
 		require.NoError(t, object.Err)
 		listed = append(listed, object.Key)
 	}

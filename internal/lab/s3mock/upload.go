@@ -27,14 +27,24 @@ func (s *Server) receiveBody(request *http.Request, throttle throttle) (*Object,
 	if statedSHA256 != "" {
 		outputs = append(outputs, hash)
 	}
-	if _, err := io.CopyBuffer(io.MultiWriter(outputs...), request.Body, make([]byte, min(size+1, maxWriteSize))); err != nil {
+	if _, err := io.CopyBuffer(
+		io.MultiWriter(outputs...),
+		request.Body,
+		make([]byte, min(size+1, maxWriteSize)),
+	); err != nil {
 		return nil, newError(http.StatusInternalServerError, "InternalError")
 	}
-	object := &Object{Content: io.NewSectionReader(s.file, offset, size), Size: size, CRC: crc.Sum64(), ETag: rand.Text()}
+	object := &Object{
+		Content: io.NewSectionReader(s.file, offset, size),
+		Size:    size,
+		CRC:     crc.Sum64(),
+		ETag:    rand.Text(),
+	}
 	if statedSHA256 != "" {
 		object.SHA256 = hash.Sum(nil)
 	}
-	if statedSHA256 != base64.StdEncoding.EncodeToString(object.SHA256) || statedCRC != "" && statedCRC != encodeCRC(object.CRC) {
+	if statedSHA256 != base64.StdEncoding.EncodeToString(object.SHA256) ||
+		statedCRC != "" && statedCRC != encodeCRC(object.CRC) {
 		return nil, newError(http.StatusBadRequest, "BadDigest")
 	}
 	return object, nil

@@ -36,7 +36,10 @@ type Fleet struct {
 func (s *Scenario) NewFleet() *Fleet {
 	f := &Fleet{scenario: s, firstWorkers: map[string]int{}, siteAllocator: s.newSiteAllocator()}
 	for range s.Sites {
-		f.providerAllocators = append(f.providerAllocators, newShareAllocator(s.Providers, func(p Provider) float64 { return p.Share }))
+		f.providerAllocators = append(
+			f.providerAllocators,
+			newShareAllocator(s.Providers, func(p Provider) float64 { return p.Share }),
+		)
 	}
 	for index := range s.Workers {
 		for ordinal := range s.Workers[index].Count {

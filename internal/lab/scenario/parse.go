@@ -159,8 +159,11 @@ func (s *Scenario) bindKeys() map[string]decoder {
 			"dataset": bindText(&s.Reorganizations.Dataset),
 			"depth":   bindInt(&s.Reorganizations.Depth, 1, maxNewestChunks),
 		}),
-		"appends": bindMapping("appends", map[string]decoder{"rate": bindRate(&s.Appends.Rate), "dataset": bindText(&s.Appends.Dataset)}),
-		"events":  bindList(s.decodeEvent),
+		"appends": bindMapping(
+			"appends",
+			map[string]decoder{"rate": bindRate(&s.Appends.Rate), "dataset": bindText(&s.Appends.Dataset)},
+		),
+		"events": bindList(s.decodeEvent),
 	}
 }
 

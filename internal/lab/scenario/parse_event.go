@@ -115,7 +115,11 @@ func (s *Scenario) decodeEvent(node *yaml.Node) error {
 	}
 	switch {
 	case slices.Contains(allowed, "operators") && (event.Count == 0) == (event.Operators == 0) && (event.Count > 0 || event.Provider == ""):
-		return newLineError(node.Line, "%s needs exactly one of the keys count and operators, or only the key provider", action)
+		return newLineError(
+			node.Line,
+			"%s needs exactly one of the keys count and operators, or only the key provider",
+			action,
+		)
 	case (event.Every == 0) != (event.Times == 0):
 		return newLineError(node.Line, "the keys every and times must be given together")
 	case (event.Disk == DiskOld) != (event.DiskAge != 0):

@@ -51,7 +51,19 @@ events:
 	assert.Equal(t, 6*time.Minute, s.Settle, "the default is twice the retention")
 	assert.Equal(t, []WorkerClass{{Name: "standard", Count: 6, Capacity: 1e9, DownloadBudget: 1e6, DiskRate: 250e6, Operators: 3}}, s.Workers)
 	assert.Equal(t, []Dataset{{Name: "history", Chunks: 20, ChunkSize: 1e6, Replicas: 3}}, s.Datasets)
-	assert.Equal(t, Queries{Rate: 2, ResponseSize: 1024, Mix: []QueryClass{{Share: 1, ResponseSize: 1024, MaxResponseSize: 1024}}, Timeout: 10 * time.Second, NewestFirst: true, LongChunks: 50, LongDuration: time.Minute}, s.Queries)
+	assert.Equal(
+		t,
+		Queries{
+			Rate:         2,
+			ResponseSize: 1024,
+			Mix:          []QueryClass{{Share: 1, ResponseSize: 1024, MaxResponseSize: 1024}},
+			Timeout:      10 * time.Second,
+			NewestFirst:  true,
+			LongChunks:   50,
+			LongDuration: time.Minute,
+		},
+		s.Queries,
+	)
 	assert.InDelta(t, 0.01, s.Churn.Joins, 1e-12)
 	assert.Equal(t, []Event{{
 		At: 90 * time.Second, Action: CrashWorkers, Operators: 1, Duration: time.Minute, Disk: DiskOld, DiskAge: 5 * time.Second,

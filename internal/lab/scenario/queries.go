@@ -97,7 +97,8 @@ func (q *Queries) drawClass(random *rand.Rand) *QueryClass {
 	return &q.Mix[last]
 }
 
-// isReadByRecency reports whether a class asks for the newest chunks of a dataset. Its appended chunks get no popularity rank.
+// isReadByRecency reports whether a class asks for the newest chunks of a dataset. Its appended chunks get no
+// popularity rank.
 func (s *Scenario) isReadByRecency(dataset int) bool {
 	return slices.ContainsFunc(s.Queries.Mix, func(class QueryClass) bool {
 		return class.Newest > 0 && s.FindDatasets(class.Dataset).Contains(dataset)

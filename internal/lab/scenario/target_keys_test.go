@@ -35,7 +35,11 @@ func TestProviderHasItsShareOfEachSite(t *testing.T) {
 	s := parseGroupedScenario(t, "events: [{at: 0s, action: crash_workers, provider: large}]")
 	fleet, countsBySite := s.NewFleet(), map[int]int{}
 	for _, index := range fleet.SelectWorkers(s.Events[0], nil, eligibleFleet{}) {
-		require.Equal(t, []string{"--provider", "large", "--upload-limit", "7200MB/h"}, fleet.Workers[index].ListFlags())
+		require.Equal(
+			t,
+			[]string{"--provider", "large", "--upload-limit", "7200MB/h"},
+			fleet.Workers[index].ListFlags(),
+		)
 		countsBySite[fleet.Workers[index].Site]++
 	}
 	assert.Equal(t, map[int]int{0: 30, 1: 30}, countsBySite)
@@ -79,7 +83,11 @@ queries:
 		require.True(t, exists)
 		if query.ResponseSize == 1000 {
 			newestCount++
-			require.True(t, query.Chunk.Dataset > 0 && query.Chunk.End <= servedEnd && query.Chunk.Start >= servedEnd-3*KeysPerChunk)
+			require.True(
+				t,
+				query.Chunk.Dataset > 0 && query.Chunk.End <= servedEnd &&
+					query.Chunk.Start >= servedEnd-3*KeysPerChunk,
+			)
 		} else if query.Chunk.Dataset == 0 {
 			historyCount, historyBytes = historyCount+1, historyBytes+float64(query.ResponseSize)
 		}

@@ -50,7 +50,9 @@ func (f *Fleet) orderCandidates(event Event, catalog *Catalog, observer FleetObs
 	var candidates, preferred []int
 	isRemaining := make([]bool, len(f.Workers))
 	for index, worker := range f.Workers {
-		if (event.Class == "" || worker.Class.Name == event.Class) && (event.Provider == "" || worker.Provider == event.Provider) && observer.IsEligible(index) {
+		if (event.Class == "" || worker.Class.Name == event.Class) &&
+			(event.Provider == "" || worker.Provider == event.Provider) &&
+			observer.IsEligible(index) {
 			candidates, isRemaining[index] = append(candidates, index), true
 		}
 	}

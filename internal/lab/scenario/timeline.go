@@ -51,9 +51,18 @@ func (s *Scenario) drawArrivals(stream string, rate float64, template Event) []E
 	random := s.NewRandom(stream)
 	for seconds := random.ExpFloat64() / rate; seconds < s.Duration.Seconds(); seconds += random.ExpFloat64() / rate {
 		arrivals = append(arrivals, Event{
-			At: time.Duration(seconds * float64(time.Second)), Action: template.Action, Dataset: template.Dataset, Times: 1, Count: 1,
-			Select: SelectRandom, Disk: DiskIntact, ChangedFraction: s.Corrections.ChangedFraction,
-			Background: true, seed: random.Uint64(),
+			At: time.Duration(
+				seconds * float64(time.Second),
+			),
+			Action:          template.Action,
+			Dataset:         template.Dataset,
+			Times:           1,
+			Count:           1,
+			Select:          SelectRandom,
+			Disk:            DiskIntact,
+			ChangedFraction: s.Corrections.ChangedFraction,
+			Background:      true,
+			seed:            random.Uint64(),
 		})
 	}
 	return arrivals

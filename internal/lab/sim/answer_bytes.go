@@ -70,7 +70,9 @@ func (m *loadModel) addNewestChunks(class *scenario.QueryClass) {
 			if visible := s.findVisibleChunk(chunk); exists && visible != nil {
 				size := class.GetMeanSize(chunk.Size)
 				rangeCount := float64(chunk.Size) / size
-				missRate := gatewayCount / seconds * rangeCount * -math.Expm1(-queryRate*seconds/gatewayCount/rangeCount)
+				missRate := gatewayCount / seconds * rangeCount * -math.Expm1(
+					-queryRate*seconds/gatewayCount/rangeCount,
+				)
 				missRate += s.scenario.Queries.UncachedFraction * (queryRate - missRate)
 				m.newestChunks = append(m.newestChunks, m.addHotVersions(visible, missRate, size))
 			}

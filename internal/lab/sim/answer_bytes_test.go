@@ -25,7 +25,10 @@ func TestAnswersShareTheUplinks(t *testing.T) {
 	assert.InDelta(t, 0.2, half.Queries.LatencySeconds.P50, 0.01, "100 kB at the spare 0.5 MB/s")
 	assert.Zero(t, half.Queries.Failed)
 
-	overloaded := runOnThreeUplinks(t, "queries: {rate: 60/s, timeout: 1m, mix: [{share: 1, response_size: 50kB}, {share: 1, response_size: 150kB}]}")
+	overloaded := runOnThreeUplinks(
+		t,
+		"queries: {rate: 60/s, timeout: 1m, mix: [{share: 1, response_size: 50kB}, {share: 1, response_size: 150kB}]}",
+	)
 	assert.InDelta(t, 0.5, float64(overloaded.Queries.FailedOverload)/float64(overloaded.Queries.Total), 0.05)
 	assert.Zero(t, overloaded.Queries.FailedAvoidable)
 }
@@ -49,5 +52,9 @@ workers: [{count: 40, capacity: 1GB, download_budget: 1MB/s}]
 datasets: [{name: d, chunks: 400, chunk_size: 1MB}]
 events: [{at: 0s, action: crash_workers, provider: large}]`), Options{Scale: ScaleLarge})
 	assert.Greater(t, result.ChunksBelowFloor, 380)
-	assert.Zero(t, result.UnavailableChunkSeconds, "42% of the chunks would have every replica at that provider by chance")
+	assert.Zero(
+		t,
+		result.UnavailableChunkSeconds,
+		"42% of the chunks would have every replica at that provider by chance",
+	)
 }

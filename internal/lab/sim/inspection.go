@@ -24,11 +24,12 @@ const peerProbeDelay = 25 * time.Millisecond
 func (p *schedulerProcess) askWorker(host *workerHost, relays []*pb.Relay, usesPeers bool, answer func(err error)) {
 	found, hasPath := host.findPath(p.site, func() []*pb.Relay { return relays })
 	delay, err := roundTripsPerRequest*(p.s.getRoundTrip(p.site, host.Site)+2*found.extraDelay), error(nil)
-	if host.process == nil || !hasPath {
+	switch {
+	case host.process == nil || !hasPath:
 		err = errNoAnswer
-	} else if host.process.isPaused() || host.process.isPartitionedFrom(p.host) || p.s.now < host.gatewaysCutUntil {
+	case host.process.isPaused() || host.process.isPartitionedFrom(p.host) || p.s.now < host.gatewaysCutUntil:
 		delay, err = p.s.settings.SilenceTimeout(), errNoAnswer
-	} else if usesPeers {
+	case usesPeers:
 		for _, peer := range p.s.log.listVoters() {
 			if !host.process.isPartitionedFrom(peer) && !p.s.areSitesPartitioned(p.site, peer.site) {
 				probeTime := roundTripsPerRequest * (p.s.getRoundTrip(peer.site, host.Site) + 2*found.extraDelay)

@@ -28,7 +28,8 @@ const (
 type loadModel struct {
 	s      *simulation
 	random *rand.Rand
-	// rate is in queries per second. rankedShare of them select their chunk by popularity, and make readRate chunk reads per second.
+	// rate is in queries per second. rankedShare of them select their chunk by popularity, and make readRate chunk
+	// reads per second.
 	rate, rankedShare, readRate float64
 	// coldSize is the mean size of an answer from a chunk that is not hot.
 	coldSize float64
@@ -165,7 +166,10 @@ func (m *loadModel) addHotVersions(chunk *snapshot.Chunk, readRate, answerSize f
 				m.holders = append(m.holders, int32(host.Index))
 			}
 		}
-		m.hotVersions = append(m.hotVersions, hotVersion{version.Version, readRate / float64(len(versions)), answerSize, len(m.holders)})
+		m.hotVersions = append(
+			m.hotVersions,
+			hotVersion{version.Version, readRate / float64(len(versions)), answerSize, len(m.holders)},
+		)
 	}
 	return hotVersion{version: chunk.Version, readRate: readRate, answerSize: answerSize}
 }

@@ -76,7 +76,10 @@ func (m *loadModel) scheduleArrival(rate float64, isLong bool) {
 
 func (m *loadModel) startQuery(isLong bool) {
 	s := m.s
-	drawn, exists := s.catalog.DrawQuery(m.random, func(dataset int) int64 { return s.getServedEnd(s.checker.newest, dataset) })
+	drawn, exists := s.catalog.DrawQuery(
+		m.random,
+		func(dataset int) int64 { return s.getServedEnd(s.checker.newest, dataset) },
+	)
 	if !exists {
 		return
 	}
@@ -88,9 +91,16 @@ func (m *loadModel) startQuery(isLong bool) {
 	}
 	maxDuration := gateway.served.Settings().MaxQueryDuration
 	q := &query{
-		s: s, gateway: gateway, startedAt: s.now, timerAt: timeline.Never, isLong: isLong, responseSize: drawn.ResponseSize,
-		deadline: s.now + min(s.scenario.Queries.Timeout, maxDuration),
-		dataset:  s.scenario.Datasets[first.Dataset].Name, from: first.Start, to: first.Start + 1,
+		s:            s,
+		gateway:      gateway,
+		startedAt:    s.now,
+		timerAt:      timeline.Never,
+		isLong:       isLong,
+		responseSize: drawn.ResponseSize,
+		deadline:     s.now + min(s.scenario.Queries.Timeout, maxDuration),
+		dataset:      s.scenario.Datasets[first.Dataset].Name,
+		from:         first.Start,
+		to:           first.Start + 1,
 	}
 	if isLong {
 		q.from, q.to = s.catalog.GetScanRange(first)

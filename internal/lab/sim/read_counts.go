@@ -36,7 +36,9 @@ func (m *loadModel) countHeadReads(gateway *gatewaycore.Core, elapsed time.Durat
 // countTailReads is countHeadReads for the other ranks and the newest chunks. elapsed is a whole counting window.
 func (m *loadModel) countTailReads(gateway *gatewaycore.Core, elapsed time.Duration) {
 	for _, chunk := range m.newestChunks {
-		if count := new(poissonSampler).drawCount(m.random, chunk.readRate*elapsed.Seconds()/float64(len(m.s.gateways))); count > 0 {
+		if count := new(
+			poissonSampler,
+		).drawCount(m.random, chunk.readRate*elapsed.Seconds()/float64(len(m.s.gateways))); count > 0 {
 			gateway.CountReads(chunk.version, count)
 		}
 	}

@@ -95,7 +95,9 @@ func (h *Host) openDevice() error {
 		return err
 	}
 	command := exec.Command("ip", "-batch", "-")
-	command.Stdin = strings.NewReader(fmt.Sprintf("link set lo up\naddress add %s/16 dev %[2]s\nlink set %[2]s up\n", h.Address, deviceName))
+	command.Stdin = strings.NewReader(
+		fmt.Sprintf("link set lo up\naddress add %s/16 dev %[2]s\nlink set %[2]s up\n", h.Address, deviceName),
+	)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("configure the device of %s: %w: %s", h.Address, err, output)
 	}

@@ -71,7 +71,9 @@ func (t *testbed) waitUntilServed(ctx context.Context, dataset string, key int64
 	defer cancel()
 	for _, url := range inventory.ListGatewayURLs(t.inventory.Gateways) {
 		isServed := ctxtime.Poll(ctx, servedPollInterval, func() bool {
-			response, err := gatewayClient.Get(fmt.Sprintf("%s/v1/datasets/%s/chunks?from=%d&to=%d", url, dataset, key, key+1))
+			response, err := gatewayClient.Get(
+				fmt.Sprintf("%s/v1/datasets/%s/chunks?from=%d&to=%d", url, dataset, key, key+1),
+			)
 			if err != nil {
 				return false
 			}
@@ -87,12 +89,24 @@ func (t *testbed) waitUntilServed(ctx context.Context, dataset string, key int64
 }
 
 // timePut returns the seconds from the start of `chunk put` until it exits, and until the last gateway lists the chunk.
-func (t *testbed) timePut(ctx context.Context, c chunk, path string, flags ...string) (putSeconds, servedSeconds float64, _ error) {
+func (t *testbed) timePut(
+	ctx context.Context,
+	c chunk,
+	path string,
+	flags ...string,
+) (putSeconds, servedSeconds float64, _ error) {
 	if err := os.WriteFile(path, c.content, 0o644); err != nil {
 		return 0, 0, err
 	}
 	command := exec.CommandContext(ctx, t.binary, append([]string{
-		"chunk", "put", c.dataset, path, "--range", fmt.Sprintf("%d:%d", c.start, c.start+c.rowCount), "--config", t.inventory.GetClientConfigPath(),
+		"chunk",
+		"put",
+		c.dataset,
+		path,
+		"--range",
+		fmt.Sprintf("%d:%d", c.start, c.start+c.rowCount),
+		"--config",
+		t.inventory.GetClientConfigPath(),
 	}, flags...)...)
 	var diagnostics bytes.Buffer
 	command.Stderr = &diagnostics
@@ -138,7 +152,11 @@ func (p phaseSamples) String() string {
 }
 
 func newAppendCommand() *cobra.Command {
-	command := &cobra.Command{Use: "append", Short: "Time `chunk put` of 50 kB until the last gateway lists it", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "append",
+		Short: "Time `chunk put` of 50 kB until the last gateway lists it",
+		Args:  cobra.NoArgs,
+	}
 	count := command.Flags().Int64("count", 20, "the `COUNT` of appends, after one that is not timed")
 	return bindExperiment(command, options{workerCount: 30}, func(ctx context.Context, t *testbed) error {
 		if _, err := t.client.CreateDataset(ctx, &pb.Dataset{Name: "head"}); err != nil {
@@ -147,7 +165,11 @@ func newAppendCommand() *cobra.Command {
 		var putSamples, servedSamples []float64
 		phases := phaseSamples{}
 		for index := range *count + 1 {
-			put, served, err := t.timePut(ctx, newChunk("head", index*appendRowCount, appendRowCount, appendRowSize), filepath.Join(t.directory, "append.jsonl"))
+			put, served, err := t.timePut(
+				ctx,
+				newChunk("head", index*appendRowCount, appendRowCount, appendRowSize),
+				filepath.Join(t.directory, "append.jsonl"),
+			)
 			if err != nil {
 				return err
 			}
@@ -158,20 +180,30 @@ func newAppendCommand() *cobra.Command {
 				return err
 			}
 		}
-		fmt.Printf("chunk put: %s\nuntil served: %s\nphases: %s\n", report.Summarize(putSamples[1:]), report.Summarize(servedSamples[1:]), phases)
+		fmt.Printf(
+			"chunk put: %s\nuntil served: %s\nphases: %s\n",
+			report.Summarize(putSamples[1:]),
+			report.Summarize(servedSamples[1:]),
+			phases,
+		)
 		return nil
 	})
 }
 
 func newRewriteCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "rewrite", Short: "Time `chunk put` of a first version, a rewrite and an edit, until the last gateway lists each",
-		Long: "It needs twenty times the chunk's size in TMPDIR.", Args: cobra.NoArgs,
+		Use:   "rewrite",
+		Short: "Time `chunk put` of a first version, a rewrite and an edit, until the last gateway lists each",
+		Long:  "It needs twenty times the chunk's size in TMPDIR.",
+		Args:  cobra.NoArgs,
 	}
 	rowCount := command.Flags().Int64("rows", 500_000, "the `COUNT` of rows of 1 kB")
 	allowsShrink := command.Flags().Bool("allow-shrink", false, "pass that flag to chunk put")
 	// A short retention frees the space of the parts.
-	defaults := options{workerCount: 120, settings: map[string]string{"grace_window": "20s", "max_query_duration": "2s"}}
+	defaults := options{
+		workerCount: 120,
+		settings:    map[string]string{"grace_window": "20s", "max_query_duration": "2s"},
+	}
 	return bindExperiment(command, defaults, func(ctx context.Context, t *testbed) error {
 		if *rowCount < editedRowCount {
 			return fmt.Errorf("--rows is %d: expected at least %d", *rowCount, editedRowCount)
@@ -191,7 +223,13 @@ func newRewriteCommand() *cobra.Command {
 			}
 			phases := phaseSamples{}
 			err = phases.addNewestChange(ctx, t.client, c.dataset)
-			fmt.Printf("%s: chunk put %.2f s, and %.2f s more until served; phases: %s\n", name, put, served-put, phases)
+			fmt.Printf(
+				"%s: chunk put %.2f s, and %.2f s more until served; phases: %s\n",
+				name,
+				put,
+				served-put,
+				phases,
+			)
 			return err
 		}
 		var current chunk

@@ -25,13 +25,22 @@ func main() {
 }
 
 // bindExperiment makes command run experiment on a new test bed. defaults has those of the common flags.
-func bindExperiment(command *cobra.Command, defaults options, experiment func(context.Context, *testbed) error) *cobra.Command {
+func bindExperiment(
+	command *cobra.Command,
+	defaults options,
+	experiment func(context.Context, *testbed) error,
+) *cobra.Command {
 	flags, o := command.Flags(), defaults
 	flags.StringVar(&o.binary, "binary", "chunksched", "the `PROGRAM` of the nodes and of chunk put")
 	flags.IntVar(&o.workerCount, "workers", o.workerCount, "the `COUNT` of workers")
 	flags.StringToStringVar(&o.settings, "set", o.settings, "the cluster's settings, as `KEY=VALUE,...`")
 	flags.StringVar(&o.checksums, "origin-checksums", "crc", "what a multipart upload attests: crc, sha256 or none")
-	flags.StringVar(&o.leader, "leader", "scheduler-1", "transfer the leadership to `NAME`; empty leaves the choice to the cluster")
+	flags.StringVar(
+		&o.leader,
+		"leader",
+		"scheduler-1",
+		"transfer the leadership to `NAME`; empty leaves the choice to the cluster",
+	)
 	flags.BoolVar(&o.hasOneSite, "one-site", false, "put every host at the first site")
 	flags.StringVar(&o.logDirectory, "logs", "", "write the nodes' logs to `DIR`")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -21,7 +21,10 @@ func TestExperimentsRunAtASmallSize(t *testing.T) {
 	runExperiment := func(t *testing.T, arguments string) string {
 		t.Parallel()
 		directory := t.TempDir()
-		command := exec.CommandContext(t.Context(), program, append(strings.Fields(arguments), "--workers=3", "--binary", binary)...)
+		command := exec.CommandContext(
+			t.Context(),
+			program,
+			append(strings.Fields(arguments), "--workers=3", "--binary", binary)...)
 		command.Env = append(os.Environ(), "TMPDIR="+directory)
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
@@ -31,14 +34,19 @@ func TestExperimentsRunAtASmallSize(t *testing.T) {
 		return string(output)
 	}
 	t.Run("append", func(t *testing.T) {
-		match := regexp.MustCompile(`until served: p50 (\S+) (m?s),.*\(2 samples\)`).FindStringSubmatch(runExperiment(t, "append --count 2"))
+		match := regexp.MustCompile(`until served: p50 (\S+) (m?s),.*\(2 samples\)`).
+			FindStringSubmatch(runExperiment(t, "append --count 2"))
 		require.NotNil(t, match)
 		median, err := time.ParseDuration(match[1] + match[2])
 		require.NoError(t, err)
 		assert.Greater(t, median, 270*time.Millisecond, "a commit and a round trip to the holder in Asia")
 	})
 	t.Run("rewrite", func(t *testing.T) {
-		assert.Regexp(t, `^first: chunk put .*\nrewrite: .*\nedit: .* more until served; phases: .*decided`, runExperiment(t, "rewrite --rows 2000"))
+		assert.Regexp(
+			t,
+			`^first: chunk put .*\nrewrite: .*\nedit: .* more until served; phases: .*decided`,
+			runExperiment(t, "rewrite --rows 2000"),
+		)
 	})
 	for _, flags := range []string{"--one-site", "--one-site --submit"} {
 		t.Run("throughput "+flags, func(t *testing.T) {

@@ -102,7 +102,11 @@ func createTrustedCertificate(address, path string) (certificate tls.Certificate
 	if err != nil {
 		return certificate, err
 	}
-	template := &x509.Certificate{IPAddresses: []net.IP{net.ParseIP(address)}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().AddDate(0, 0, 1)}
+	template := &x509.Certificate{
+		IPAddresses: []net.IP{net.ParseIP(address)},
+		NotBefore:   time.Now().Add(-time.Hour),
+		NotAfter:    time.Now().AddDate(0, 0, 1),
+	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err == nil {
 		err = os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o644)

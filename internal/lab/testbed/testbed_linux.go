@@ -105,7 +105,10 @@ func (t *testbed) createHosts() error {
 			if err != nil {
 				return err
 			}
-			t.hosts[host.Address], hosts = host, append(hosts, inventory.Host{Role: role, Site: site, Address: host.Address})
+			t.hosts[host.Address], hosts = host, append(
+				hosts,
+				inventory.Host{Role: role, Site: site, Address: host.Address},
+			)
 		}
 	}
 	storeHost, storeErr := network.AddHost(scenario.OriginSite)
@@ -132,7 +135,12 @@ func (t *testbed) startNodes(ctx context.Context, nodes []inventory.Node) error 
 			command.Args = append(command.Args, "--origin", originURL)
 			command.Env = append(command.Env, s3mock.ListClientVariables(t.store.url)...)
 		}
-		if err := inventory.StartWithLog(command, t.logDirectory, node.Name, t.hosts[node.Address].StartCommand); err != nil {
+		if err := inventory.StartWithLog(
+			command,
+			t.logDirectory,
+			node.Name,
+			t.hosts[node.Address].StartCommand,
+		); err != nil {
 			return err
 		}
 		t.processes[node.Name] = command

@@ -44,13 +44,22 @@ type stepResult struct {
 }
 
 func newThroughputCommand() *cobra.Command {
-	command := &cobra.Command{Use: "throughput", Short: "Offer appends of one row at each rate, through the Go client", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "throughput",
+		Short: "Offer appends of one row at each rate, through the Go client",
+		Args:  cobra.NoArgs,
+	}
 	var load appendLoad
 	flags := command.Flags()
 	rates := flags.Int64Slice("rates", []int64{200, 1000}, "appends per second, one `RATE,...` for each step")
 	flags.DurationVar(&load.duration, "duration", 20*time.Second, "the `DURATION` of each step")
 	flags.Int64Var(&load.datasetCount, "datasets", 100, "the `COUNT` of datasets")
-	flags.BoolVar(&load.onlySubmits, "submit", false, "submit existing objects by URL, size and SHA-256, instead of putting them")
+	flags.BoolVar(
+		&load.onlySubmits,
+		"submit",
+		false,
+		"submit existing objects by URL, size and SHA-256, instead of putting them",
+	)
 	return bindExperiment(command, options{workerCount: 30}, func(ctx context.Context, t *testbed) error {
 		if load.datasetCount < 1 {
 			return fmt.Errorf("--datasets is %d: expected at least 1", load.datasetCount)
@@ -78,10 +87,21 @@ func (l *appendLoad) getDataset(key int64) string { return fmt.Sprint("head-", k
 func (l *appendLoad) appendRow(ctx context.Context, key int64) (err error) {
 	row := buildRow(key)
 	if l.onlySubmits {
-		chunk := &pb.ChunkSpec{Start: key, End: key + 1, Url: fmt.Sprint(originURL, rowDirectory, key), Size: int64(len(row)), Sha256: computeSHA256(row)}
+		chunk := &pb.ChunkSpec{
+			Start:  key,
+			End:    key + 1,
+			Url:    fmt.Sprint(originURL, rowDirectory, key),
+			Size:   int64(len(row)),
+			Sha256: computeSHA256(row),
+		}
 		_, err = l.client.Submit(ctx, l.getDataset(key), []*pb.ChunkSpec{chunk}, client.ChangeOptions{})
 	} else {
-		_, err = l.client.Put(ctx, l.getDataset(key), client.Object{Start: key, End: key + 1, Content: bytes.NewReader(row), Size: int64(len(row))}, client.PutOptions{})
+		_, err = l.client.Put(
+			ctx,
+			l.getDataset(key),
+			client.Object{Start: key, End: key + 1, Content: bytes.NewReader(row), Size: int64(len(row))},
+			client.PutOptions{},
+		)
 	}
 	return err
 }
@@ -114,15 +134,28 @@ func (l *appendLoad) runStep(ctx context.Context, rate int64) error {
 			err := l.appendRow(stepContext, key)
 			result.record(&result.acknowledged, scheduledAt, err)
 			if err == nil && index%max(1, rate/followedRate) == 0 {
-				result.record(&result.served, scheduledAt, l.waitUntilServed(stepContext, l.getDataset(key), key, computeSHA256(buildRow(key))))
+				result.record(
+					&result.served,
+					scheduledAt,
+					l.waitUntilServed(stepContext, l.getDataset(key), key, computeSHA256(buildRow(key))),
+				)
 			}
 		})
 	}
 	appends.Wait()
 	cpuSeconds, residentBytes, err := l.measureSchedulers()
 	fmt.Printf("%d appends/s for %s: the last ended after %.1f s\n", rate, l.duration, time.Since(startedAt).Seconds())
-	fmt.Printf("  until acknowledged: %s\n  until served: %s\n", report.Summarize(result.acknowledged), report.Summarize(result.served))
-	fmt.Printf("  schedulers: %.1f CPU seconds, at most %d MB each\n  S3 requests: %v\n", cpuSeconds-cpuBefore, residentBytes/1e6, l.store.takeRequestCounts())
+	fmt.Printf(
+		"  until acknowledged: %s\n  until served: %s\n",
+		report.Summarize(result.acknowledged),
+		report.Summarize(result.served),
+	)
+	fmt.Printf(
+		"  schedulers: %.1f CPU seconds, at most %d MB each\n  S3 requests: %v\n",
+		cpuSeconds-cpuBefore,
+		residentBytes/1e6,
+		l.store.takeRequestCounts(),
+	)
 	if result.failureCount > 0 {
 		fmt.Printf("  %d refused or unserved; the first: %v\n", result.failureCount, result.firstFailure)
 	}

@@ -127,9 +127,18 @@ func (i *Injector) startWorkers(workers []scenario.Worker) error {
 	for index, worker := range workers {
 		class := worker.Class
 		specs[index] = localcluster.NodeSpec{
-			Role: localcluster.RoleWorker, Name: worker.Name, Operator: worker.Operator, Site: i.Scenario.Sites[worker.Site].Name,
-			Capacity: class.Capacity, DownloadBudget: class.DownloadBudget, QueryCapacity: class.QueryCapacity,
-			Arguments: slices.Concat(i.buildScrubArguments(class), worker.ListFlags(), []string{"--download-proxy", i.Origin.URL()}),
+			Role:           localcluster.RoleWorker,
+			Name:           worker.Name,
+			Operator:       worker.Operator,
+			Site:           i.Scenario.Sites[worker.Site].Name,
+			Capacity:       class.Capacity,
+			DownloadBudget: class.DownloadBudget,
+			QueryCapacity:  class.QueryCapacity,
+			Arguments: slices.Concat(
+				i.buildScrubArguments(class),
+				worker.ListFlags(),
+				[]string{"--download-proxy", i.Origin.URL()},
+			),
 		}
 		i.Network.addWorker(worker)
 		i.Recorder.AddWorker(worker, i.Log.GetElapsed())

@@ -35,7 +35,9 @@ func (o *Origin) acceptMirrors() {
 	})
 	o.routes.HandleFunc("POST "+downloadsPath, func(response http.ResponseWriter, request *http.Request) {
 		var download Download
-		if err := json.NewDecoder(request.Body).Decode(&download); err != nil || o.config.Store.Get(download.Object) == nil {
+		if err := json.NewDecoder(request.Body).
+			Decode(&download); err != nil ||
+			o.config.Store.Get(download.Object) == nil {
 			http.Error(response, "expected the download of a published object", http.StatusBadRequest)
 			return
 		}
@@ -61,12 +63,17 @@ func NewMirror(primaryURL *url.URL, firstByteDelay time.Duration, onError func(e
 		primaryURL: primaryURL.String(), client: http.Client{Timeout: mirrorTimeout, Transport: transport},
 		proxy: httputil.NewSingleHostReverseProxy(primaryURL), onError: onError,
 	}
-	m.origin, err = newOrigin(Config{Store: new(chunkdata.Store), FirstByteDelay: firstByteDelay, OnDownload: m.reportDownload})
+	m.origin, err = newOrigin(
+		Config{Store: new(chunkdata.Store), FirstByteDelay: firstByteDelay, OnDownload: m.reportDownload},
+	)
 	return m, err
 }
 
 func (m *mirror) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	if parsed := parsePath(request.URL.Path); request.Method == http.MethodGet && !parsed.isPatch && m.loadObject(parsed.id) {
+	if parsed := parsePath(
+		request.URL.Path,
+	); request.Method == http.MethodGet && !parsed.isPatch &&
+		m.loadObject(parsed.id) {
 		m.origin.serveBucket(response, request)
 	} else {
 		m.proxy.ServeHTTP(response, request)

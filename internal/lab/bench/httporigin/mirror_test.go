@@ -36,7 +36,12 @@ func TestMirrorServesThePrimarysBytesAndReportsEachDownloadOnce(t *testing.T) {
 	defer mirror.Close()
 
 	checkRange := func(object chunkdata.Object) {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, httporigin.GetObjectURL(mirror.URL, object), nil)
+		request, err := http.NewRequestWithContext(
+			t.Context(),
+			http.MethodGet,
+			httporigin.GetObjectURL(mirror.URL, object),
+			nil,
+		)
 		require.NoError(t, err)
 		request.Header = http.Header{"User-Agent": {"chunksched-worker/w1"}, "Range": {"bytes=100-50099"}}
 		response, err := http.DefaultClient.Do(request)

@@ -112,7 +112,9 @@ func newOrigin(config Config) (_ *Origin, err error) {
 	o := &Origin{config: config, routes: http.NewServeMux(), links: map[string]link{}, tunnels: http.NotFoundHandler()}
 	o.Uploads.files = map[string]Download{}
 	o.routes.HandleFunc("/", o.serveBucket)
-	o.bucket, err = s3mock.New(s3mock.Config{Directory: config.Directory, Checksums: config.Checksums, FindObject: o.findObject})
+	o.bucket, err = s3mock.New(
+		s3mock.Config{Directory: config.Directory, Checksums: config.Checksums, FindObject: o.findObject},
+	)
 	return o, err
 }
 
@@ -263,7 +265,13 @@ func (o *Origin) findObject(path string) *s3mock.Object {
 	if !parsed.isPatch {
 		stored, _ := o.checksums.Load(parsed.id)
 		checksums, _ := stored.(Checksums)
-		return &s3mock.Object{Content: object, Size: object.Size, CRC: checksums.CRC, SHA256: checksums.SHA256, ETag: etag}
+		return &s3mock.Object{
+			Content: object,
+			Size:    object.Size,
+			CRC:     checksums.CRC,
+			SHA256:  checksums.SHA256,
+			ETag:    etag,
+		}
 	}
 	if stored, exists := o.patches.Load(parsed.id); exists {
 		patch := bytes.NewReader(stored.([]byte))

@@ -21,14 +21,21 @@ func TestOriginServesRangesAndInjectsFaults(t *testing.T) {
 	store.Add(object)
 	downloads := make(chan httporigin.Download, 10)
 	origin, err := httporigin.Start("127.0.0.1:0", httporigin.Config{
-		Store: &store, FirstByteDelay: firstByteDelay, OnDownload: func(download httporigin.Download) { downloads <- download },
+		Store:          &store,
+		FirstByteDelay: firstByteDelay,
+		OnDownload:     func(download httporigin.Download) { downloads <- download },
 	})
 	require.NoError(t, err)
 	defer origin.Close()
 	fetchRange := func(timeout time.Duration) (int, []byte, error) {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, httporigin.GetObjectURL(origin.URL(), object), nil)
+		request, err := http.NewRequestWithContext(
+			ctx,
+			http.MethodGet,
+			httporigin.GetObjectURL(origin.URL(), object),
+			nil,
+		)
 		require.NoError(t, err)
 		request.Header = http.Header{"User-Agent": {"chunksched-worker/w1"}, "Range": {"bytes=100-50099"}}
 		response, err := http.DefaultClient.Do(request)

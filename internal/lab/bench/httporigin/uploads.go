@@ -43,7 +43,8 @@ func (u *Uploads) findFile(path string) Download {
 // observeRequest is called after each response.
 func (u *Uploads) observeRequest(request *http.Request) {
 	path := request.URL.Path
-	isUpload := request.Method == http.MethodPut || request.Method == http.MethodPost && request.URL.Query().Has("uploadId")
+	isUpload := request.Method == http.MethodPut ||
+		request.Method == http.MethodPost && request.URL.Query().Has("uploadId")
 	if !isUpload || strings.Contains(path, origin.ArchiveDirectory) {
 		return
 	}

@@ -72,7 +72,10 @@ type Generator struct {
 
 // NewGenerator returns a generator with the scenario's initial rate.
 func NewGenerator(config Config) (*Generator, error) {
-	config.MaxConnections = min(cmp.Or(config.MaxConnections, LocalMaxConnections), 1+maxTotalConnections/max(1, len(config.Gateways)))
+	config.MaxConnections = min(
+		cmp.Or(config.MaxConnections, LocalMaxConnections),
+		1+maxTotalConnections/max(1, len(config.Gateways)),
+	)
 	generator := &Generator{config: config}
 	for _, gateway := range config.Gateways {
 		client, err := newGatewayClient(&generator.config, gateway)
@@ -142,7 +145,10 @@ type request struct {
 func (g *Generator) drawRequest(random *rand.Rand, gateway int) (request, bool) {
 	s := g.config.Scenario
 	for range maxDraws {
-		query, exists := g.config.Catalog.DrawQuery(random, func(dataset int) int64 { return g.config.GetServedEnd(gateway, dataset) })
+		query, exists := g.config.Catalog.DrawQuery(
+			random,
+			func(dataset int) int64 { return g.config.GetServedEnd(gateway, dataset) },
+		)
 		if !exists {
 			continue
 		}

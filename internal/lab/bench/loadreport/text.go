@@ -35,8 +35,20 @@ func (r *Report) WriteText(output io.Writer, isBySecond bool) error {
 		}
 		fmt.Fprintln(table)
 	}
-	fmt.Fprintf(table, "%d of %d shares: %d queries, %d wrong, %d failed (%d avoidable), %d unsent, %d violations\n",
-		len(r.Shares), r.Plan.ShareCount, r.CheckedCount, r.WrongCount, r.FailedCount, r.AvoidableCount, r.UnsentCount, sumCounts(r.Violations))
+	fmt.Fprintf(
+		table,
+		"%d of %d shares: %d queries, %d wrong, %d failed (%d avoidable), %d unsent, %d violations\n",
+		len(
+			r.Shares,
+		),
+		r.Plan.ShareCount,
+		r.CheckedCount,
+		r.WrongCount,
+		r.FailedCount,
+		r.AvoidableCount,
+		r.UnsentCount,
+		sumCounts(r.Violations),
+	)
 	for _, example := range r.Examples[:min(len(r.Examples), maxPrintedExamples)] {
 		fmt.Fprintln(table, example)
 	}

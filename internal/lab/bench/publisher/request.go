@@ -64,7 +64,11 @@ func (p *Publisher) describeObject(ctx context.Context, object *chunkdata.Object
 	spec.Url, spec.Format = httporigin.GetObjectURL(p.config.OriginURL, *object), pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
 	crc := crc64nvme.New()
 	described, _, err := parts.Describe(ctx, parts.Object{
-		Chunk: spec, Stream: io.TeeReader(object.NewReader(), crc), Content: object, KeyField: "key", PartSize: p.partSize.Load(),
+		Chunk:    spec,
+		Stream:   io.TeeReader(object.NewReader(), crc),
+		Content:  object,
+		KeyField: "key",
+		PartSize: p.partSize.Load(),
 	})
 	if err != nil {
 		return fmt.Errorf("describe object %d: %w", object.Object, err)
