@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
@@ -63,7 +62,6 @@ func TestOriginBudgetHoldsForChunksThatDoNotDivideIt(t *testing.T) {
 }
 
 func TestOverlappingAppendsStarveNoLargerChunkUnderAnOriginBudget(t *testing.T) {
-	testenv.ExpectFailure(t, "the larger chunk waits until the appends pause")
 	h := newHarness(t)
 	h.addCurrentWorkers(6, "", 1<<30, 200_000)
 	h.SetSetting("origin_budget", "2000B/s")

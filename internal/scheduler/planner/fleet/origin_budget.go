@@ -42,16 +42,24 @@ func (f *Fleet) expireOriginShares() {
 	}
 }
 
-// IsWithinOriginBudget admits one download of any size while none is running and the finished ones leave some
+// IsWithinOriginBudget also admits a download that mayExceedOriginBudget, while the others leave some
 // of the budget, so that neither a low setting nor a stream of small downloads can stop it.
 func (f *Fleet) IsWithinOriginBudget(candidate *Node, size int64) bool {
-	return f.Settings.OriginBudget == 0 || f.runningOriginRate == 0 && float64(f.originRate) < f.Settings.OriginBudget || f.fitsOriginBudget(candidate, size)
+	return f.Settings.OriginBudget == 0 || f.fitsOriginBudget(candidate, size) ||
+		f.mayExceedOriginBudget(candidate, size) && float64(f.originRate) < f.Settings.OriginBudget
 }
 
-// getOverlappedOriginBytes returns the bytes of the finished downloads beside which the offer exceeds
+// mayExceedOriginBudget holds while no download is running, and for one that exceeds the budget by itself.
+func (f *Fleet) mayExceedOriginBudget(candidate *Node, size int64) bool {
+	rate := min(float64(size)/f.Model.CycleSeconds, candidate.Worker.Spec().GetDownloadBudget())
+	return f.runningOriginRate == 0 || rate > f.Settings.OriginBudget
+}
+
+// getOverlappedOriginBytes returns the bytes of the other downloads beside which the offer exceeds
 // origin_budget. Its share lasts for those too, which keeps the mean rate within the setting.
 func (f *Fleet) getOverlappedOriginBytes(accepted *Offer) int64 {
-	if f.Settings.OriginBudget == 0 || f.runningOriginRate > 0 || f.fitsOriginBudget(accepted.Node, accepted.TransferSize) {
+	if f.Settings.OriginBudget == 0 || !f.mayExceedOriginBudget(accepted.Node, accepted.TransferSize) ||
+		f.fitsOriginBudget(accepted.Node, accepted.TransferSize) {
 		return 0
 	}
 	return int64(float64(f.originRate) * f.Model.CycleSeconds)
