@@ -23,8 +23,8 @@ func TestAdmissionRefusesOnlyANewChangeOfAFullQueue(t *testing.T) {
 	var pending *pb.ChangeRequest
 	for key := int64(0); f.Catalog().CheckPendingLimits(caller.Name, 0) == nil; key++ {
 		pending = newAppend(key)
-		_, err := f.Submit(pending)
-		require.NoError(t, err)
+		// Fixture.Submit checks the whole state each time.
+		require.NoError(t, f.Apply(f.Term, placementtest.NewSubmitCommand(t, f.State, pending)).Err)
 	}
 	leader := &Submitter{driver: driver.New(processtest.New(t), schedulercore.Config{}, schedulercore.NewMachine(f.State), nil)}
 	requests := []*pb.ChangeRequest{pending, newAppend(1 << 40)}
