@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"container/heap"
+	"math"
 	"slices"
 	"unsafe"
 )
@@ -59,13 +60,12 @@ type merger struct {
 	lastKey int64
 	// batchCount numbers the batches.
 	batchCount int
+	// peakSize is the most memory that pending has had, within maxSize.
+	peakSize, maxSize int
 }
 
 // addBatch calls writeRow for the rows whose turn has come.
 func (m *merger) addBatch(added *batch, writeRow func(key int64, row []byte) error) error {
-	if m.account.usedBytes+len(added.data) > MaxJobMemory {
-		return newError(ErrLimit, "the file is not sorted by key, and its selected rows exceed %d MiB; request a smaller key range, or fewer rows or fields", MaxJobMemory>>20)
-	}
 	m.batchCount++
 	if added.sequence, added.size = m.batchCount, 0; len(added.rows) > 0 {
 		heap.Push(&m.pending, added)
@@ -93,8 +93,19 @@ func (m *merger) addBatch(added *batch, writeRow func(key int64, row []byte) err
 		added.size = added.measureSize()
 		m.account.usedBytes += added.size
 	}
+	if m.peakSize = max(m.peakSize, m.account.usedBytes); m.peakSize > m.maxSize {
+		return m.describeOverflow()
+	}
 	m.account.releaseUnusedMemory()
 	return m.account.reserveMemory(m.account.usedBytes)
+}
+
+func (m *merger) describeOverflow() *mergeOverflow {
+	overflow := &mergeOverflow{lowestKey: m.pending[0].rows[0].key, highestKey: math.MinInt64}
+	for _, waiting := range m.pending {
+		overflow.highestKey = max(overflow.highestKey, waiting.rows[len(waiting.rows)-1].key)
+	}
+	return overflow
 }
 
 // batchHeap implements heap.Interface, by the first remaining row of each batch.

@@ -102,6 +102,7 @@ type scan struct {
 	// The fields below belong to the goroutine of Run.
 	merger     merger
 	progress   progress
+	window     keyWindow
 	output     []byte
 	hasWritten bool
 	// The answer so far ends with lastKeyCount rows of lastKey. The current pass has yet to repeat repeatedCount of those.
@@ -115,8 +116,13 @@ var errFieldsFound = errors.New("every field has occurred")
 
 // Run writes the complete answer, or returns an error. Errors of the request's functions are wrapped.
 func Run(ctx context.Context, request Request) error {
+	return runWithMergeLimit(ctx, request, MaxJobMemory)
+}
+
+func runWithMergeLimit(ctx context.Context, request Request, maxPendingSize int) error {
 	s := &scan{Request: &request, jsonFilter: newJSONFilter(request.Filter, request.KeyField), lastKey: request.From}
 	firstKey := request.From
+	s.window = keyWindow{endKey: request.To, maxPendingSize: maxPendingSize}
 	s.progress.reportedKey, s.progress.reportedAt = firstKey, time.Now()
 	s.openSlots = semaphore.NewWeighted(maxPlanCount)
 	s.waitedTime.Store(int64(request.QueuedTime))
@@ -126,17 +132,25 @@ func Run(ctx context.Context, request Request) error {
 	// is written before each field has occurred. If that takes long, a second pass follows.
 	for {
 		err := s.runPass(ctx)
+		if errors.Is(err, errWindowEnd) {
+			s.advanceWindow()
+			continue
+		}
+		overflow, hasOverflowed := errors.AsType[*mergeOverflow](err)
 		if shortage, isShortage := errors.AsType[*memoryShortage](err); isShortage {
 			if err := s.awaitMemory(ctx, shortage.neededBytes); err != nil {
 				return err
 			}
-		} else if !errors.Is(err, errFieldsFound) {
+		} else if !hasOverflowed && !errors.Is(err, errFieldsFound) {
 			return err
 		}
 		if s.isSearching {
 			s.isSearching, s.lastKey, s.lastKeyCount, s.progress.rowCount = false, firstKey, 0, 0
 		}
 		s.From, s.repeatedCount, s.progress.isAtBoundary = s.lastKey, s.lastKeyCount, false
+		if hasOverflowed {
+			s.narrowWindow(overflow)
+		}
 	}
 }
 
@@ -149,7 +163,7 @@ type step struct {
 func (s *scan) runPass(ctx context.Context) error {
 	var cancel context.CancelFunc
 	s.ctx, cancel = context.WithCancel(ctx)
-	s.merger = merger{account: s.newJob(nil, newReadAheadShare(0)), lastKey: math.MinInt64}
+	s.merger = merger{account: s.newJob(nil, newReadAheadShare(0)), lastKey: math.MinInt64, maxSize: s.window.maxPendingSize}
 	close(s.merger.account.isCurrent)
 	steps := make(chan step, maxJobCount)
 	go s.startJobs(steps)
@@ -192,6 +206,8 @@ func (s *scan) runPass(ctx context.Context) error {
 		return err
 	case ctx.Err() != nil: // startJobs has omitted jobs.
 		return ctx.Err()
+	case s.To < s.window.endKey:
+		return errWindowEnd
 	}
 	if err := s.checkFields(); err != nil {
 		return err
@@ -225,7 +241,7 @@ func (s *scan) startJobs(steps chan<- step) {
 		steps <- step{job: plan, isChunkEnd: true}
 	}
 	for chunk := range s.Chunks {
-		if s.ctx.Err() != nil {
+		if s.ctx.Err() != nil || chunk.Start >= s.To {
 			break
 		}
 		if chunk.End <= s.From {
@@ -297,6 +313,9 @@ func (s *scan) consumeJob(current *job, ticks <-chan time.Time) (err error) {
 			s.recordProgress()
 			if !s.isSearching {
 				err = current.annotateError(s.merger.addBatch(rows, s.writeRow))
+				if overflow, hasOverflowed := errors.AsType[*mergeOverflow](err); hasOverflowed {
+					overflow.chunkEnd = current.chunk.End
+				}
 			} else if s.jsonFilter.findUnknownField() == nil {
 				err = errFieldsFound
 			}

@@ -106,7 +106,9 @@ func TestLimitsEndAScan(t *testing.T) {
 	for index := range rows {
 		rows[index] = repeatedRow{int64(-index), texts}
 	}
-	requireRefusal(t, formattest.EncodeParquet(t, rows), "", "", ErrLimit, "not sorted by key")
+	byteCount, err := countOutput(t, newRequest(t, nil, nil, newChunk(formattest.EncodeParquet(t, rows))))
+	require.NoError(t, err, "unsorted rows have no limit")
+	assert.Equal(t, len(rows), byteCount>>20)
 	for range 4 {
 		texts = append(texts, texts...)
 	}
