@@ -213,6 +213,7 @@ func (c *chunkScan) acceptResult(finished *scanAttempt) (answer scan.IndexAnswer
 		}
 	}
 	router.served.addBytes(finished.worker, int64(len(finished.encoded)))
+	router.reads.addDemand(c.chunk.Version, gatewaycore.Demand{ByteCount: uint64(len(finished.encoded))})
 	if !c.query.tryStartAnswer() {
 		err = gatewaycore.ErrRestart
 	}

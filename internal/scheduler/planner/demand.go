@@ -100,7 +100,7 @@ func (q *demandQueue) countRemoval(removed demand) {
 }
 
 func (q *demandQueues) newDemand(task *task, reason pb.Reason) demand {
-	added := demand{task: task, dataset: task.version.Dataset(), readRate: q.reads.rates[task.version.ID()], batch: q.StepCount}
+	added := demand{task: task, dataset: task.version.Dataset(), readRate: q.reads.getDemandRate(task.version.ID()), batch: q.StepCount}
 	if task.change != nil {
 		added.backlog = task.change.backlog
 	}

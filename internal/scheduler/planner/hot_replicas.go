@@ -37,6 +37,8 @@ type hotReplicas struct {
 	// tracked holds the versions with extra replicas, by ID.
 	tracked     btree.Map[uint64, *hotVersion]
 	evaluatedAt time.Duration
+	// measuredUplinks holds the bytes per second of one replica, for the versions in use whose holders have refused reads.
+	measuredUplinks map[uint64]float64
 	// spaceAboveFloors is as of evaluatedAt, and unusedBytes the part of it into which extras may still grow.
 	spaceAboveFloors, unusedBytes int64
 	claim                         spaceClaim
@@ -100,17 +102,24 @@ func (h *hotReplicas) adjustExtraReplicas() {
 		return
 	}
 	replicaLoad := h.fleet.GetReplicaLoad()
+	h.addByteDemand(replicaLoad)
 	var busyIDs []uint64
 	for id, rate := range h.reads.rates {
 		if rate > replicaLoad/2 {
 			busyIDs = append(busyIDs, id)
 		}
 	}
+	busyIDs = append(busyIDs, h.passDemandToAppends(busyIDs)...)
 	slices.Sort(busyIDs)
+	busyIDs = slices.Compact(busyIDs)
 	h.updateHotQuotas(busyIDs)
 	for _, id := range busyIDs {
 		version := h.State.Version(id)
-		if version.IsZero() || version.Phase() != catalog.Visible || version.IsPart() {
+		if version.IsZero() || version.Phase() != catalog.Visible {
+			continue
+		}
+		if version.IsPart() {
+			h.reviewBusyPart(version)
 			continue
 		}
 		if needed := h.reads.rates[id] / replicaLoad; needed > float64(getTarget(version)) || h.sumHotQuotas(version) > getTarget(version) {

@@ -22,6 +22,9 @@ type readRates struct {
 	samples btree.Map[string, readSample]
 	// rates holds the reads per second by version ID, as of the last sumReadRates.
 	rates map[uint64]float64
+	// hitRates and byteLoads are as of the same time. byteLoads has no parts.
+	hitRates  map[uint64]float64
+	byteLoads map[uint64]byteLoad
 	// unservedAt holds when a gateway last reported each version as unserved.
 	unservedAt map[uint64]time.Duration
 	// readReplacedIDs holds the replaced versions of rates and unservedAt, as of the last updateReplacedIDs.
@@ -37,6 +40,9 @@ type readSample struct {
 type readRate struct {
 	version   uint64
 	perSecond float64
+	// whole is the version, or that of which it is a part.
+	whole                          uint64
+	hitRate, byteRate, refusalRate float64
 }
 
 func newReadRates(context *planning.Context) *readRates {
@@ -54,7 +60,15 @@ func (r *readRates) addSample(report *pb.GatewayReport, now time.Duration) (read
 	rates := previous.rates[:0]
 	reads = reads[:min(len(reads), maxReportedVersions)]
 	for _, entry := range reads {
-		rates = append(rates, readRate{entry.GetVersion(), float64(entry.GetReadCount()) / window.Seconds()})
+		whole, seconds := entry.GetVersion(), window.Seconds()
+		if version := r.State.Version(whole); !version.IsZero() && version.IsPart() && version.IsLive() {
+			whole = version.Parent().ID()
+		}
+		rates = append(rates, readRate{
+			version: entry.GetVersion(), whole: whole, perSecond: float64(entry.GetReadCount()) / seconds,
+			hitRate: float64(entry.GetHitCount()) / seconds, byteRate: float64(entry.GetByteCount()) / seconds,
+			refusalRate: float64(entry.GetRefusalCount()) / seconds,
+		})
 	}
 	r.samples.Set(report.GetName(), readSample{report.GetSite(), rates, now})
 	return reads, true
@@ -62,14 +76,28 @@ func (r *readRates) addSample(report *pb.GatewayReport, now time.Duration) (read
 
 func (r *readRates) sumReadRates() {
 	clear(r.rates)
+	r.hitRates, r.byteLoads = map[uint64]float64{}, map[uint64]byteLoad{}
+	gatewayByteRates := map[uint64]float64{}
 	var silent []string
 	r.samples.Scan(func(name string, sample readSample) bool {
 		if r.Now-sample.receivedAt > 2*r.Settings.SilenceTimeout() {
 			silent = append(silent, name)
 			return true
 		}
+		clear(gatewayByteRates)
 		for _, rate := range sample.rates {
 			r.rates[rate.version] += rate.perSecond
+			if rate.hitRate > 0 {
+				r.hitRates[rate.version] += rate.hitRate
+			}
+			if rate.byteRate > 0 || rate.refusalRate > 0 {
+				gatewayByteRates[rate.whole] += rate.byteRate
+				load := r.byteLoads[rate.whole]
+				r.byteLoads[rate.whole] = byteLoad{
+					load.byteRate + rate.byteRate, max(load.maxGatewayByteRate, gatewayByteRates[rate.whole]),
+					load.refusalRate + rate.refusalRate,
+				}
+			}
 		}
 		return true
 	})
@@ -77,6 +105,9 @@ func (r *readRates) sumReadRates() {
 		r.samples.Delete(name)
 	}
 }
+
+// getDemandRate includes the hits of caches, because any of those reads may need a replica next.
+func (r *readRates) getDemandRate(id uint64) float64 { return r.rates[id] + r.hitRates[id] }
 
 // observeUnservedVersions takes the replaced versions whose reads have tried every replica.
 func (r *readRates) observeUnservedVersions(versionIDs []uint64, now time.Duration) {

@@ -23,7 +23,7 @@ func (h *hotReplicas) countSiteReads(name string, reads []*pb.VersionReads) {
 	}
 	for _, entry := range reads {
 		version := h.State.Version(entry.GetVersion())
-		if version.IsZero() || version.Phase() != catalog.Visible {
+		if version.IsZero() || version.Phase() != catalog.Visible || version.IsPart() {
 			continue
 		}
 		coverage := f.GetCoverage(current, version.Floor())
@@ -49,7 +49,7 @@ func (h *hotReplicas) updateHotQuotas(busyIDs []uint64) {
 			return h.Now-quota.NeededAt > coolingDelays*h.Settings.RepairDelay
 		})
 		for index, rate := range h.reads.sumSiteRates(current, busyIDs) {
-			if version := h.State.Version(busyIDs[index]); !version.IsZero() && version.Phase() == catalog.Visible {
+			if version := h.State.Version(busyIDs[index]); !version.IsZero() && version.Phase() == catalog.Visible && !version.IsPart() {
 				h.updateHotQuota(current, version, rate/replicaLoad)
 			}
 		}

@@ -1,0 +1,90 @@
+package planner
+
+import (
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+)
+
+// This file converts bytes and refusals into the reads per second that need as many replicas
+// (journal/replicas-by-bytes.md).
+
+const (
+	// replicaUplinkShare is the share of a holder's uplink that one version should take.
+	replicaUplinkShare = 0.6
+	// From minRefusedShare of the reads on, the holders send all that they can. A refused read may succeed
+	// later, so the demand is estimated from at most maxRefusedShare.
+	minRefusedShare, maxRefusedShare = 0.1, 0.6
+	// One gateway's bytes count for at most maxGatewayFactor times the others'. One client's download or
+	// scan ends before a new replica would help, and a crowd at one gateway is served from its cache.
+	maxGatewayFactor = 3
+)
+
+// byteLoad sums the reports of one version and its parts. Its rates are per second.
+type byteLoad struct{ byteRate, maxGatewayByteRate, refusalRate float64 }
+
+// addByteDemand follows sumReadRates.
+func (h *hotReplicas) addByteDemand(replicaLoad float64) {
+	measuredUplinks := map[uint64]float64{}
+	for id, load := range h.reads.byteLoads {
+		byteRate := min(load.byteRate, (1+maxGatewayFactor)*(load.byteRate-load.maxGatewayByteRate))
+		version := h.State.Version(id)
+		if byteRate <= 0 || version.IsZero() || version.Phase() != catalog.Visible {
+			continue
+		}
+		refusedShare := min(load.refusalRate/max(h.reads.rates[id], 1), maxRefusedShare)
+		uplink := h.measuredUplinks[id]
+		if refusedShare >= minRefusedShare {
+			// A report that precedes the newest replicas gives too low a value, so the highest one stays.
+			uplink = max(uplink, load.byteRate/float64(max(CountServingReplicas(version), 1)))
+		}
+		if uplink > 0 {
+			measuredUplinks[id] = uplink
+		} else {
+			uplink = getMeanUploadLimit(version)
+		}
+		if uplink > 0 {
+			needed := byteRate / (1 - refusedShare) / (replicaUplinkShare * uplink)
+			h.reads.rates[id] = max(h.reads.rates[id], needed*replicaLoad)
+		}
+	}
+	h.measuredUplinks = measuredUplinks
+}
+
+// getMeanUploadLimit returns that of the holders of the version, or of its first part, or zero.
+func getMeanUploadLimit(version placement.Version) float64 {
+	if parts := version.Parts(); len(parts) > 0 {
+		version = parts[0]
+	}
+	var sum, count float64
+	for replica := range version.Replicas() {
+		if limit := replica.Worker().Spec().GetUploadLimit(); limit > 0 {
+			sum, count = sum+limit, count+1
+		}
+	}
+	return sum / max(count, 1)
+}
+
+// passDemandToAppends gives a new last chunk the rate of the one before it, until reports can show its own.
+// Its publication does not wait for those replicas.
+func (h *hotReplicas) passDemandToAppends(busyIDs []uint64) (appendedIDs []uint64) {
+	for _, id := range busyIDs {
+		version := h.State.Version(id)
+		if version.IsZero() || version.Phase() != catalog.Visible || version.IsPart() {
+			continue
+		}
+		_, last := version.Dataset().FindOuterVersions()
+		isNewAppend := !last.IsZero() && last.Start() == version.End() && last.ID() > id &&
+			h.State.GetCommitAge(last.VisibleFrom()) < h.Settings.SilenceTimeout()
+		if isNewAppend && h.reads.rates[last.ID()] < h.reads.rates[id] {
+			h.reads.rates[last.ID()], appendedIDs = h.reads.rates[id], append(appendedIDs, last.ID())
+		}
+	}
+	return appendedIDs
+}
+
+// reviewBusyPart lets a part get the extra replicas that its version has gained since the part was placed.
+func (h *hotReplicas) reviewBusyPart(part placement.Version) {
+	if part.CountEligible(placement.Listed)+part.CountEligible(placement.Assigned) < getTarget(part) {
+		h.tasks.MarkVersion(part)
+	}
+}
