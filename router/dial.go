@@ -47,6 +47,7 @@ func (r *Router) dialWorker(target workerclient.Target) (connection *workerclien
 	if err != nil {
 		return nil, err
 	}
+	connection.IsLasting = !target.IsDetour && !worker.IsRelayed()
 	if connection.DidResume() {
 		r.metrics.resumedHandshakes.Inc()
 	} else {

@@ -39,6 +39,7 @@ func (r *Router) listenAsRelay() (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("relay listener: %w", err)
 	}
+	socket.PreferBBR(listener)
 	r.dialer.LocalAddress, err = socket.ResolveAdvertiseAddress(r.config.RelayAdvertiseAddress, listener.Addr())
 	if err != nil && (r.config.RelayAdvertiseAddress != "" || !errors.Is(err, socket.ErrNoHost)) {
 		return nil, errors.Join(fmt.Errorf("relay: %w", err), listener.Close())

@@ -41,19 +41,25 @@ type readTarget struct {
 // getResumeOffset exceeds s.offset only during findReplacement.
 func (s *replicaStream) getResumeOffset() int64 { return s.offset + s.transfer.pendingSize }
 
-// isShort predicts whether the whole answer fits one frame. It assumes that a chunk's bytes are spread evenly over its keys.
-func (s *replicaStream) isShort() bool {
-	// The rest of a frame is for hashes and whole leaves.
-	const maxShortSize, neighborRowCount = frames.MaxBodySize * 7 / 8, 2
+// estimateSize returns zero for an engine's answer.
+func (s *replicaStream) estimateSize() int64 {
+	const neighborRowCount = 2
 	switch s.target.kind {
 	case kindBytes:
-		return s.target.to-s.target.from <= maxShortSize
+		return s.target.to - s.target.from
 	case kindRows:
-		// The unsigned differences cannot overflow.
-		fraction := (float64(uint64(s.target.to-s.target.from)) + neighborRowCount) / float64(uint64(s.chunk.End-s.chunk.Start))
-		return min(fraction, 1)*float64(s.chunk.Size) <= maxShortSize
+		// The unsigned difference cannot overflow.
+		keyCount := float64(uint64(s.target.to-s.target.from)) + neighborRowCount
+		return int64(min(keyCount*getBytesPerKey(s.chunk), float64(s.chunk.Size)))
 	}
-	return false
+	return 0
+}
+
+// isShort predicts whether the whole answer fits one frame.
+func (s *replicaStream) isShort() bool {
+	// The rest of a frame is for hashes and whole leaves.
+	const maxShortSize = frames.MaxBodySize * 7 / 8
+	return s.target.kind != kindEngine && s.estimateSize() <= maxShortSize
 }
 
 // newAttempt asks for the answer from the stream's offset on.

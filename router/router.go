@@ -48,8 +48,8 @@ type (
 	Worker = snapshot.Worker
 )
 
-// DefaultMaxIdleConnections keeps two connections to each of 2,000 workers.
-const DefaultMaxIdleConnections = 4096
+// DefaultMaxIdleConnections keeps two connections to each of 3,000 workers, and some for bursts.
+const DefaultMaxIdleConnections = 8192
 
 // Config configures a Router.
 type Config struct {
@@ -64,6 +64,9 @@ type Config struct {
 	MaxIdleConnections int
 	// CacheSize limits the memory for verified blocks, in bytes. Zero selects DefaultCacheSize, and NoCache none.
 	CacheSize int64
+	// ConnectsOnDemand saves the connections that a router otherwise opens ahead of its queries, and for which
+	// CheckReady waits up to 5 s. It suits a program that makes few queries.
+	ConnectsOnDemand bool
 	// Site is the region of this gateway. Reads prefer the workers that have the same. It may be empty.
 	Site string
 	// RelayListenAddress, if not empty, is the host:port on which the router relays other nodes' connections to workers.
@@ -105,6 +108,8 @@ type Router struct {
 	workerIndex workerIndex
 	// invalidProofLog limits the log messages that a worker can cause.
 	invalidProofLog rate.Sometimes
+	// isWarm means that CheckReady no longer waits for connections.
+	isWarm atomic.Bool
 	// published is the only state that a query reads from the control stream.
 	published atomic.Pointer[publishedView]
 
@@ -209,6 +214,9 @@ func (r *Router) Run(ctx context.Context) error {
 	tasks.Go(func() { credentials.RunRenewal(ctx, r.logger) })
 	tasks.Go(func() { r.reportServedBytes(ctx, client.ReportServedBytes) })
 	tasks.Go(func() { r.sweepConnections(ctx) })
+	if !r.config.ConnectsOnDemand {
+		tasks.Go(func() { r.warmConnections(ctx) })
+	}
 	stream.Run(ctx)
 	tasks.Wait()
 
@@ -228,6 +236,8 @@ func (r *Router) CheckReady() error {
 		return errNoSnapshot
 	case r.isStale(view.View, r.getTime()):
 		return newStaleError(view.Snapshot)
+	case !r.config.ConnectsOnDemand && !r.isWarm.Load():
+		return fmt.Errorf("%w: it is connecting to the workers", ErrNotReady)
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget)
 	s := &replicaStream{query: q, chunk: chunk, target: target, ctx: ctx}
 	q.router.reads.countRead(chunk.Version)
 	request := q.newReadRequest(s.chunk)
-	request.IsAnswerStarted = &q.isAnswerStarted
+	request.IsAnswerStarted, request.Size = &q.isAnswerStarted, s.estimateSize()
 	if s.target.kind == kindEngine {
 		request.Engine, request.Operator, request.IsEligible = true, s.target.operator, s.target.isEligible
 		request.HasRefused = func(worker *Worker) bool { return !errors.Is(s.failures[worker.Name].cause, ErrEngineFailed) }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// idleTimeout plus sweepInterval is below the workers' own timeout, so that the gateway closes first.
+	// idleTimeout closes the connections that a burst has added, and those through other nodes.
 	idleTimeout   = 90 * time.Second
 	sweepInterval = 10 * time.Second
 )

@@ -3,6 +3,7 @@ package worker
 import (
 	"crypto/tls"
 	"net/http"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/frames"
@@ -13,6 +14,7 @@ import (
 func (w *worker) configureProtocols(server *http.Server) {
 	// No node uses HTTP/2 here. Its streams would evade the limit on connections.
 	server.HTTP2.MaxConcurrentStreams = 1
+	server.IdleTimeout = workerapi.LastingIdleTimeout + time.Minute
 	frames.Register(server, func(secured *tls.Conn) frames.InlineFunc {
 		gateway, err := w.credentials.Authorize(new(secured.ConnectionState()), pki.RoleGateway)
 		if err != nil {

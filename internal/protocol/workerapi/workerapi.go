@@ -50,6 +50,9 @@ const (
 	RowsContentType  = "application/x-ndjson"
 )
 
+// LastingIdleTimeout is how long a gateway keeps its last idle connection of each kind. A worker allows more.
+const LastingIdleTimeout = 30 * time.Minute
+
 // MinPreemptedStall is how long a gateway must have left a response unread before a worker
 // that is short of memory may abort it.
 const MinPreemptedStall = 2 * time.Second

@@ -163,6 +163,9 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 			continue
 		}
 		entryTier, weight := r.selector.rateWorker(entry.worker, now)
+		if r.request.Size >= minLargeSize {
+			weight = r.selector.weighFinishTime(entry.worker.ID, r.request.Size, now)
+		}
 		entry.tier, weight = entryTier, weight*r.weighPath(entry)
 		if chosen == nil || entryTier < chosenTier {
 			chosen, chosenTier, totalWeight = entry, entryTier, weight

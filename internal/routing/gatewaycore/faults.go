@@ -61,6 +61,7 @@ func (s *Selector) recordFault(id uint32, version uint64, kind pb.WorkerFaultKin
 // Complete records that the winner's answer has ended regularly. Only that shows the
 // request to have been valid, so only then do the failures of other replicas count as refusals.
 func (r *Read) Complete(now time.Duration) {
+	r.recordThroughput(now)
 	r.selector.recordCompletion(r.candidates[r.winner].worker.ID, r.candidates[r.winner].isDetour, now)
 	if r.request.Engine {
 		// The client chooses what an engine does, and no proof shows which one was right.

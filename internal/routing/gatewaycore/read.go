@@ -44,6 +44,9 @@ type Read struct {
 	// sampleBytes of its answer have taken sampleTime since the last throughput sample.
 	sampleBytes int64
 	sampleTime  time.Duration
+	// transferBytes and transferWaitTime are the same for all of that answer.
+	transferBytes    int64
+	transferWaitTime time.Duration
 	// hasPredictedEnd means that a sample has shown that answer to end within another window.
 	hasPredictedEnd bool
 	// A slow winner, of which there have been replacementCount, is kept until replaceableAt.
@@ -303,7 +306,7 @@ func (r *Read) reinstateDuringSilence(now time.Duration) (hasReinstated bool) {
 
 func (r *Read) acceptWinner(index int, now time.Duration) {
 	r.winner, r.sampleBytes, r.sampleTime, r.hasPredictedEnd = index, 0, 0, false
-	r.discountedUntil = now
+	r.discountedUntil, r.transferBytes, r.transferWaitTime = now, 0, 0
 	winner := &r.candidates[index]
 	if r.request.Engine {
 		r.selector.recordEngineAnswer(winner.worker.ID, now)

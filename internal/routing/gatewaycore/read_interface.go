@@ -79,6 +79,8 @@ type ReadRequest struct {
 	AsOf uint64
 	// Deadline is the end of the query.
 	Deadline time.Duration
+	// Size is the expected size of the answer, or zero.
+	Size int64
 	// Seed determines the random choices.
 	Seed uint64
 	// Engine marks a request whose duration says nothing about the worker. It is

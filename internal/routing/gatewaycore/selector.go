@@ -39,6 +39,9 @@ const (
 type workerHealth struct {
 	// latency is a moving average of the time to first byte, last updated at sampledAt.
 	latency, sampledAt time.Duration
+	// throughput is a moving geometric mean of large transfers, in bytes per second, or zero.
+	throughput          float64
+	throughputSampledAt time.Duration
 	// Until reachableUntil, a read that the worker has served outweighs the leader's
 	// suspicion, which may only mean that its site is cut off from the schedulers.
 	reachableUntil time.Duration
@@ -112,8 +115,8 @@ func (s *Selector) HedgeDelay() time.Duration {
 	return s.getHeartbeatInterval() / initialHedgeDivisor
 }
 
-// isRemote is false unless both sites are known. Latency alone then steers the reads.
-func (s *Selector) isRemote(worker *snapshot.Worker) bool {
+// IsRemote is false unless both sites are known. Latency alone then steers the reads.
+func (s *Selector) IsRemote(worker *snapshot.Worker) bool {
 	return s.site != "" && worker.Site != "" && worker.Site != s.site
 }
 
@@ -134,7 +137,7 @@ func (s *Selector) rateWorker(worker *snapshot.Worker, now time.Duration) (tier,
 
 func (s *Selector) getTier(worker *snapshot.Worker, health workerHealth, now time.Duration) tier {
 	isSuspect := worker.Liveness == pb.Liveness_LIVENESS_SUSPECT && now >= health.reachableUntil
-	isUnhealthy, isRemote := isSuspect || health.ejected || worker.Quarantined, s.isRemote(worker)
+	isUnhealthy, isRemote := isSuspect || health.ejected || worker.Quarantined, s.IsRemote(worker)
 	switch {
 	case worker.Liveness == pb.Liveness_LIVENESS_DEAD:
 		return tierDead

@@ -47,7 +47,10 @@ func (a *throughputAverage) addSample(throughput float64) {
 }
 
 // CountBufferedBytes records bytes of the winner's answer for which the driver did not wait.
-func (r *Read) CountBufferedBytes(byteCount int) { r.sampleBytes += int64(byteCount) }
+func (r *Read) CountBufferedBytes(byteCount int) {
+	r.sampleBytes += int64(byteCount)
+	r.transferBytes += int64(byteCount)
+}
 
 // ObserveTransfer records that the driver waited for byteCount bytes of the
 // winner's answer, of which remaining are still to come. It returns true if the
@@ -56,8 +59,9 @@ func (r *Read) CountBufferedBytes(byteCount int) { r.sampleBytes += int64(byteCo
 // A replica is expected to have the typical throughput until this read has
 // measured it. So if all are slow, the read tries each once and keeps a fast one.
 func (r *Read) ObserveTransfer(byteCount int, waited time.Duration, remaining int64, now time.Duration) bool {
-	r.sampleBytes += int64(byteCount)
+	r.CountBufferedBytes(byteCount)
 	r.sampleTime += waited
+	r.transferWaitTime += waited
 	window := r.selector.getHeartbeatInterval() / 2
 	isWindowFull := r.sampleTime >= window
 	if !isWindowFull && r.sampleBytes < sampleSize {
@@ -124,6 +128,7 @@ func (r *Read) findFasterCandidate(now time.Duration) (best *candidate) {
 // ReplaceSlowWinner asks the faster replicas. The driver keeps the winner's transfer, and continues
 // it if IsReplacing becomes false without another winner.
 func (r *Read) ReplaceSlowWinner(now time.Duration) {
+	r.recordThroughput(now)
 	r.active = true
 	r.restartRetryPeriod()
 	r.replaceableAt = now + r.selector.getHeartbeatInterval()/2<<min(r.replacementCount, maxReplacementDoublings)

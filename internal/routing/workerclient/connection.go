@@ -33,6 +33,8 @@ var codecs = sync.Pool{New: func() any { return new(httpcodec.Codec) }}
 type Connection struct {
 	// IsForwarded is for the dial function to set, if another node has dialed the worker.
 	IsForwarded bool
+	// IsLasting, which it also sets, gives the worker's last idle connection workerapi.LastingIdleTimeout.
+	IsLasting bool
 
 	socket  countingSocket
 	secured *tls.Conn

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 )
 
 const maxIdlePerWorker = 128
@@ -203,15 +205,21 @@ func (p *Pool) CloseWorker(name string) {
 }
 
 func (p *Pool) closeExpired(worker *workerPool, idleTimeout time.Duration) {
-	for len(worker.idle) > 0 && time.Since(worker.idle[0].idleSince) >= idleTimeout {
+	hasExpired := func(connection *Connection, isLast bool) bool {
+		if isLast && connection.IsLasting && idleTimeout > 0 {
+			return time.Since(connection.idleSince) >= workerapi.LastingIdleTimeout
+		}
+		return time.Since(connection.idleSince) >= idleTimeout
+	}
+	for len(worker.idle) > 0 && hasExpired(worker.idle[0], len(worker.idle) == 1) {
 		p.closeOldest(worker)
 	}
-	if worker.shared != nil && time.Since(worker.shared.idleSince) >= idleTimeout {
+	if worker.shared != nil && hasExpired(worker.shared, true) {
 		p.closeShared(worker)
 	}
 }
 
-// CloseExpired closes the connections that have been idle for idleTimeout, and
+// CloseExpired closes the connections that have been idle for idleTimeout, except lasting ones, and
 // frees the state of workers that are left with none.
 func (p *Pool) CloseExpired(idleTimeout time.Duration) {
 	p.mutex.Lock()

@@ -3,6 +3,8 @@ package relay
 import (
 	"context"
 	"net"
+
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
 
 // mergedListener accepts the connections of a listener and those of tunnels.
@@ -17,6 +19,8 @@ type mergedListener struct {
 
 // WrapListener returns a listener that also accepts the connections of the tunnels. Call it once.
 func (t *Tunnels) WrapListener(direct net.Listener) net.Listener {
+	// Like the tunnels, its connections use the worker's uplink.
+	socket.PreferBBR(direct)
 	l := &mergedListener{Listener: direct, accepted: t.accepted, failures: make(chan error)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go l.acceptDirect()

@@ -209,6 +209,7 @@ func (t *Tunnels) runTunnel(ctx context.Context, entry *tunnel, relay *pb.Relay)
 	}
 	link := &tunnelConn{sessionConn: sessionConn{secured}}
 	socket.LimitUnsentBytes(link.getSocket().Conn, maxUnsentSize)
+	socket.PreferBBR(link.getSocket().Conn)
 	session, err := yamux.Client(link, t.node.newSessionConfig(requestWindow, maxTunnelStreams), nil)
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 )
 
 // ControlDescriptor calls control with the connection's file descriptor, unless it has none or is closed.
-func ControlDescriptor(connection net.Conn, control func(descriptor int)) {
+func ControlDescriptor(connection any, control func(descriptor int)) {
 	tcp, hasDescriptor := connection.(syscall.Conn)
 	if !hasDescriptor {
 		return
@@ -98,4 +98,12 @@ func MeasureSendState(connection net.Conn) (state SendState) {
 		}
 	})
 	return state
+}
+
+// PreferBBR selects BBR for a TCP connection, or for those that a listener accepts, if the kernel permits it. Reno and
+// CUBIC restart slowly after each pause, and most connections pause after each answer (journal/lasting-connections.md).
+func PreferBBR(connectionOrListener any) {
+	ControlDescriptor(connectionOrListener, func(descriptor int) {
+		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // The default then stays.
+	})
 }

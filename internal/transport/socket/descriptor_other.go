@@ -27,3 +27,6 @@ func MeasureMinRoundTrip(net.Conn) time.Duration { return 0 }
 
 // MeasureSendState returns the zero value, because only Linux has TCP_INFO.
 func MeasureSendState(net.Conn) SendState { return SendState{} }
+
+// PreferBBR has no effect, because only Linux is supported.
+func PreferBBR(any) {}

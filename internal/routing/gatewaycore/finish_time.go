@@ -1,0 +1,58 @@
+package gatewaycore
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// This file chooses the replica of a large read by its expected finish time (journal/replica-finish-time.md).
+
+const (
+	// From minLargeSize bytes on, the transmission takes a notable part of a read, and measures the worker's link.
+	minLargeSize = 256 << 10
+	// throughputLifetime lets a worker that was slow regain its share.
+	throughputLifetime = 30 * time.Minute
+	// minUnmeasuredThroughput, in bytes per second, is high enough for each worker to be tried.
+	minUnmeasuredThroughput = 10e6
+	// finishTimeMargin makes smaller differences count as noise.
+	finishTimeMargin = 20 * time.Millisecond
+)
+
+// weighFinishTime replaces the weight of rateWorker. A replica that takes twice as long gets a sixteenth of the reads.
+func (s *Selector) weighFinishTime(workerID uint32, size int64, now time.Duration) float64 {
+	s.mutex.Lock()
+	health := s.workers[workerID]
+	s.mutex.Unlock()
+	latency, throughput := time.Duration(s.latencies.baseline.Load()), health.getThroughput(now)
+	if s.hasRecentSample(health, now) {
+		latency = health.latency
+	}
+	throughput = cmp.Or(throughput, max(s.throughput.getMean(), minUnmeasuredThroughput))
+	seconds := (finishTimeMargin + latency).Seconds() + float64(size)/throughput
+	cost := float64(health.pendingCount+1) * seconds * seconds
+	return 1 / (cost * cost)
+}
+
+// getThroughput returns zero without a recent measurement.
+func (h workerHealth) getThroughput(now time.Duration) float64 {
+	if now-h.throughputSampledAt >= throughputLifetime {
+		return 0
+	}
+	return h.throughput
+}
+
+// recordThroughput follows the winner's transfer, or its first part. It ignores one that has mostly waited for its
+// reader, and a short and quick one.
+func (r *Read) recordThroughput(now time.Duration) {
+	elapsed := now - r.discountedUntil
+	isMeasurable := r.transferBytes >= minLargeSize || r.transferWaitTime >= r.selector.getHeartbeatInterval()/2
+	if !isMeasurable || elapsed <= 0 || r.transferWaitTime < elapsed/2 {
+		return
+	}
+	sample := float64(max(r.transferBytes, 1)) / elapsed.Seconds()
+	r.selector.updateHealth(r.candidates[r.winner].worker.ID, func(health workerHealth) workerHealth {
+		health.throughput, health.throughputSampledAt = math.Sqrt(sample*cmp.Or(health.getThroughput(now), sample)), now
+		return health
+	})
+}
