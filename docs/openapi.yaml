@@ -353,7 +353,7 @@ components:
       description: Whether every byte, and the end of the answer, is verified. Always false for an engine's answer.
       schema: {type: boolean}
     Worker:
-      description: The worker that sent the first bytes. Absent if the gateway has computed the rows.
+      description: The worker that sent the first bytes, possibly for an earlier query. Absent if the gateway has computed the rows.
       schema: {type: string}
   responses:
     Problem:

@@ -37,7 +37,13 @@ func startRouter(t *testing.T, overrides map[string]string, config router.Config
 	return startRouterOf(t, fakecluster.New(t, overrides), config)
 }
 
+// startRouterOf leaves each dial to a read, which is what the tests of dials and links need.
 func startRouterOf(t *testing.T, cluster *fakecluster.Cluster, config router.Config) *testRouter {
+	config.ConnectsOnDemand = true
+	return launchRouter(t, cluster, config)
+}
+
+func launchRouter(t *testing.T, cluster *fakecluster.Cluster, config router.Config) *testRouter {
 	registry := prometheus.NewRegistry()
 	cluster.PutChunks(0, 5000)
 	config.JoinToken, config.Registerer, config.Logger = cluster.CreateToken(), registry, slog.New(slog.DiscardHandler)

@@ -104,3 +104,22 @@ func TestIdleConnectionsAreBoundedAndExpire(t *testing.T) {
 	pool.CloseExpired(0)
 	assert.Nil(t, pool.TakeIdle(target))
 }
+
+func TestOnlyTheLastLastingConnectionOutlivesTheIdleTimeout(t *testing.T) {
+	for _, isLasting := range []bool{false, true} {
+		pool, target := startPool(t, 8, writeAnswer)
+		for _, connection := range []*workerclient.Connection{sendRequest(t, pool, target, nil), sendRequest(t, pool, target, nil)} {
+			connection.IsLasting = isLasting
+			readBody(t, connection, 100)
+			connection.Release()
+		}
+		time.Sleep(time.Millisecond)
+		pool.CloseExpired(time.Nanosecond)
+		kept := pool.TakeIdle(target)
+		assert.Equal(t, isLasting, kept != nil)
+		assert.Nil(t, pool.TakeIdle(target))
+		if kept != nil {
+			kept.(*workerclient.Connection).Abort()
+		}
+	}
+}

@@ -3,6 +3,8 @@ package planner
 import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file converts bytes and refusals into the reads per second that need as many replicas
@@ -44,10 +46,25 @@ func (h *hotReplicas) addByteDemand(replicaLoad float64) {
 		}
 		if uplink > 0 {
 			needed := byteRate / (1 - refusedShare) / (replicaUplinkShare * uplink)
-			h.reads.rates[id] = max(h.reads.rates[id], needed*replicaLoad)
+			h.raiseReadRate(version, needed*replicaLoad)
 		}
 	}
 	h.measuredUplinks = measuredUplinks
+}
+
+// raiseReadRate raises the rates of the version's parts in proportion.
+func (h *hotReplicas) raiseReadRate(version placement.Version, rate float64) {
+	rates := h.reads.rates
+	previous := rates[version.ID()]
+	if rate <= previous {
+		return
+	}
+	rates[version.ID()] = rate
+	for _, part := range version.Parts() {
+		if partRate, isRead := rates[part.ID()]; isRead {
+			rates[part.ID()] = rate * min(partRate/max(previous, 1), 1)
+		}
+	}
 }
 
 // getMeanUploadLimit returns that of the holders of the version, or of its first part, or zero.
@@ -87,4 +104,17 @@ func (h *hotReplicas) reviewBusyPart(part placement.Version) {
 	if part.CountEligible(placement.Listed)+part.CountEligible(placement.Assigned) < getTarget(part) {
 		h.tasks.MarkVersion(part)
 	}
+}
+
+// isBusy reports whether the reads of the version need more replicas than its floor.
+func (t *taskTable) isBusy(version placement.Version) bool {
+	return t.reads.rates[version.ID()] > float64(version.Floor())*t.fleet.GetReplicaLoad()
+}
+
+// getExtraReason lets a busy part overtake the join of its version, which takes many times as long.
+func (t *taskTable) getExtraReason(version placement.Version) pb.Reason {
+	if version.IsPart() && t.isBusy(version) {
+		return priority.SmallChange
+	}
+	return priority.Hot
 }

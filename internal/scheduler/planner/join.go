@@ -129,9 +129,10 @@ func (t *changeTracker) hasRecentProgress(version placement.Version) bool {
 	})
 }
 
-// joinParts switches to the whole copies at their floor.
+// joinParts switches to the whole copies at their floor, and once the extra replicas under way can take the load too.
 func (v *reviewer) joinParts(task *task, c *replicaSummary) {
-	if len(listOperators(c.holders, c.drainingHolders)) >= task.version.Floor() {
+	awaitsExtras := v.tasks.isBusy(task.version) && len(c.holders) < getTarget(task.version) && len(c.incoming) > 0
+	if !awaitsExtras && len(listOperators(c.holders, c.drainingHolders)) >= task.version.Floor() {
 		v.tasks.emitOnVersion(task, placement.OpJoinParts)
 	} else {
 		v.retireDrainingCopies(task, c)

@@ -154,7 +154,7 @@ func (t *taskTable) getDeficit(task *task, c *replicaSummary, incoming []placeme
 	case count < floor:
 		return priority.Drain
 	case count < getTarget(version):
-		return priority.Hot
+		return t.getExtraReason(version)
 	case lacksOperators:
 		return operatorDeficit
 	}
