@@ -15,6 +15,7 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
 	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -216,4 +217,30 @@ func TestStoredRowCountsNeedNoObjectAndNoHolder(t *testing.T) {
 	c.runCommand("change revert %d --wait", change.ID)
 	c.writeManifest("few.jsonl", 0, 100, buildPaddedRows(49, 20e3))
 	c.hideFormerChunks(func() { c.requireRefusal("only 49 rows would replace all 100 rows") })
+}
+
+func TestHoldersCountAVersionThatHasNoStoredCounts(t *testing.T) {
+	t.Parallel()
+	lines := buildPaddedRows(pathRowCount, 300e3)
+	packTable := func(lines string) string {
+		var packed bytes.Buffer
+		require.NoError(t, format.PackTables(&packed, formattest.BuildDirectory(map[string]string{"logs.jsonl": lines})))
+		return packed.String()
+	}
+	fewLines := buildPaddedRows(10, 300e3)
+	for chunkFormat, contents := range map[pb.ChunkFormat][2]string{format.JSONLines: {lines, fewLines}, format.Zip: {packTable(lines), packTable(fewLines)}} {
+		t.Run(format.GetName(chunkFormat), func(t *testing.T) {
+			former, few := sampleFile{"former", chunkFormat, contents[0]}, sampleFile{"few", chunkFormat, contents[1]}
+			c := startPathCluster(t, "two workers", []sampleFile{former, few}, nil)
+			c.runCommand("dataset create events --replicas 2")
+			c.writeFile("list.csv", fmt.Sprintf("0,%d,%s/former\n", pathRowCount, c.originURL))
+			c.writeFile("manifest", strings.Replace(c.runCommand("chunk manifest list.csv"), "table_summaries", "ignored", 1))
+			c.runCommand("chunk import events manifest --wait")
+			c.writeFile("list.csv", fmt.Sprintf("0,%d,%s/few\n", pathRowCount, c.originURL))
+			c.writeFile("manifest", c.runCommand("chunk manifest list.csv"))
+			c.schedulerBytes.Store(0)
+			assert.Contains(t, c.runFailingCommand("chunk import events manifest --force --wait"), "only 10 rows would replace all 300 rows")
+			assert.Less(t, c.schedulerBytes.Load(), int64(len(lines)))
+		})
+	}
 }

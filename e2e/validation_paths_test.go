@@ -127,6 +127,8 @@ func startPathCluster(t *testing.T, path string, valid, invalid []sampleFile) pa
 		config.OriginURL = ""
 	case "parts":
 		config.Settings["cycle"], worker.DownloadBudget, workerCount = "500ms", 2*pathPartSize, 8
+	case "two workers":
+		workerCount = 2
 	case "adoption":
 		worker = newWorkerSpec("--adopt", c.getPath("objects"))
 	}

@@ -20,6 +20,8 @@ const (
 	dialTimeout = 30 * time.Second
 	// MaxIdleConnections covers the ranges that a worker has in flight at one host.
 	MaxIdleConnections = 32
+	// maxIdleConnectionsPerHost also covers the small objects that a scheduler checks at once.
+	maxIdleConnectionsPerHost = 1024
 )
 
 // NewHTTPClient returns a client for downloads and uploads. It accepts the
@@ -59,7 +61,7 @@ func NewProxiedHTTPClient(credentials *pki.Credentials, proxy *url.URL) *http.Cl
 			return (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, network, address)
 		},
 		DisableCompression:     true,
-		MaxIdleConnsPerHost:    MaxIdleConnections,
+		MaxIdleConnsPerHost:    maxIdleConnectionsPerHost,
 		IdleConnTimeout:        90 * time.Second,
 		MaxResponseHeaderBytes: 64 << 10,
 	}

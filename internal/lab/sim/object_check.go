@@ -11,8 +11,8 @@ import (
 // This file has a scheduler's reads of the origin.
 
 const (
-	// A scheduler reads one object at these bytes per second, if its link allows. One connection to S3 gives the first.
-	connectionReadRate, sharedHashRate, backgroundHashRate = 100e6, 300e6, 31e6
+	// A scheduler reads one object at these bytes per second, if its link allows.
+	hashRate, backgroundHashRate = 300e6, 31e6
 	// objectPieceSize is the unit in which object checks share the link.
 	objectPieceSize = 4 << 20
 )
@@ -42,11 +42,9 @@ func (p *schedulerProcess) CheckObject(check objectcore.Check) {
 			byteCount = check.Spec.Size
 		}
 	}
-	rate := connectionReadRate
+	rate := hashRate
 	if check.IsBackground {
 		rate = backgroundHashRate
-	} else if isShared {
-		rate = sharedHashRate
 	}
 	var counted []*pb.ChunkSpec
 	if result.FootersValid = check.Tables != nil && result.Error == ""; result.FootersValid {
@@ -93,7 +91,7 @@ func (p *schedulerProcess) countRows(chunks []*pb.ChunkSpec, onFinished func()) 
 		if len(chunk.Tables) == 0 && !p.countedObjects[chunk.Url] {
 			p.countedObjects[chunk.Url] = true
 			runningCount++
-			p.readObject(chunk.Size, connectionReadRate, false, finishCount)
+			p.readObject(chunk.Size, hashRate, false, finishCount)
 		}
 	}
 	finishCount()

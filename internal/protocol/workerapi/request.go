@@ -24,6 +24,8 @@ const (
 	EngineQuery
 	Inventory
 	Scan
+	// RowCounts answers with an encoded pb.CountRowsResponse, which has no proof.
+	RowCounts
 )
 
 // Request is a call of a worker's query server, independent of its transport. GetPath and
@@ -60,6 +62,7 @@ var routes = [...]route{
 	Checksum:    {ChecksumSuffix, false, http.MethodGet, StartParameter, EndParameter},
 	EngineQuery: {QuerySuffix, false, http.MethodPost, FromParameter, ToParameter},
 	Inventory:   {InventoryPath, true, http.MethodGet, "", ""},
+	RowCounts:   {"/row-counts", false, http.MethodGet, "", ""},
 	Scan:        {ScanPath, true, http.MethodPost, "", ""},
 }
 

@@ -215,26 +215,31 @@ func (c *Checker) readObject(ctx context.Context, check objectcore.Check, report
 		}
 		return len(data), c.backgroundReads.WaitN(ctx, len(data))
 	})
-	if check.Version == 0 {
-		// The core has not started this check, so it holds no slot.
-		return verifyContents(object, check, progress, report)
+	object.Progress = progress
+	if check.Version != 0 {
+		// Only a check that the core has started holds a slot.
+		object.Progress = io.MultiWriter(progress, c.newRateMonitor(check.Version))
 	}
-	return verifyContents(object, check, io.MultiWriter(progress, c.newRateMonitor(check.Version)), report)
+	return verifyContents(object, check, report, func(output io.Writer) error {
+		if object.Size < minParallelSize || check.IsBackground && !check.IsAwaited {
+			return object.CopyRange(output, 0, object.Size)
+		}
+		return c.copyObject(object, output, probeRetryTimeout)
+	})
 }
 
 // verifyContents sets the root and the format of report.
-func verifyContents(object origin.ObjectReader, check objectcore.Check, progress io.Writer, report *pb.ObjectReport) error {
+func verifyContents(object origin.ObjectReader, check objectcore.Check, report *pb.ObjectReport, copyContents func(io.Writer) error) error {
 	spec, hash := check.Spec, sha256.New()
 	tree, validator := &proof.Builder{}, format.NewValidator(spec, check.KeyField)
 	// Workers have validated bytes with this hash against a known root and format.
 	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified
 	parts := newPartHasher(spec.GetParts())
 	outputs := []io.Writer{hash, tree, parts}
-	object.Progress = progress
 	if !isDescribed {
 		outputs = append(outputs, validator)
 	}
-	if err := object.CopyRange(io.MultiWriter(outputs...), 0, object.Size); err != nil {
+	if err := copyContents(io.MultiWriter(outputs...)); err != nil {
 		return err
 	}
 	if err := compareSHA256(spec, hex.EncodeToString(hash.Sum(nil))); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-// This file keeps one scheduler's slow link to the origin from delaying changes.
+// This file spreads the reads of large objects over the schedulers, and keeps one's slow link to the origin from delaying changes.
 
 const (
 	// minCheckHedgeDelay exceeds an ordinary pause of the origin or the scheduler.
@@ -26,10 +27,53 @@ const (
 	peerPreferenceDuration = 5 * time.Minute
 )
 
-// peerPreference selects the scheduler on which checks start, by its offset from this one.
-type peerPreference struct {
-	offset    int
-	expiresAt time.Time
+// readerTable selects the scheduler on which a read starts, by its offset from this one.
+type readerTable struct {
+	mutex sync.Mutex
+	// byteCounts has the sizes of the objects whose reads have started on each.
+	byteCounts      map[int]int64
+	preferredOffset int
+	preferredUntil  time.Time
+}
+
+// selectReader returns the one that has recently overtaken another, or else for a large object the least busy.
+func (t *readerTable) selectReader(schedulerCount int, objectSize int64) (offset int, isPreferred bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isPreferred = time.Now().Before(t.preferredUntil); isPreferred {
+		offset = t.preferredOffset
+	} else if objectSize >= minParallelSize {
+		for candidate := range schedulerCount {
+			if t.byteCounts[candidate] < t.byteCounts[offset] {
+				offset = candidate
+			}
+		}
+	}
+	if t.byteCounts == nil {
+		t.byteCounts = map[int]int64{}
+	}
+	t.byteCounts[offset] += objectSize
+	return offset, isPreferred
+}
+
+func (t *readerTable) releaseReader(offset int, objectSize int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.byteCounts[offset] -= objectSize
+}
+
+func (t *readerTable) preferReader(offset int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.preferredOffset, t.preferredUntil = offset, time.Now().Add(peerPreferenceDuration)
+}
+
+// probePeer keeps a silent peer from holding a read until it is overdue.
+func (c *Checker) probePeer(ctx context.Context, peer api.PeerServiceClient, probe *pb.ProbeOriginRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, c.process.GetTimeout())
+	defer cancel()
+	_, err := peer.ProbeOrigin(ctx, probe)
+	return err
 }
 
 // checkObjectWithPeers also starts an overdue check of a pending version's contents on each other scheduler in turn.
@@ -62,23 +106,27 @@ func readWithPeers[Result any](ctx context.Context, c *Checker, object *pb.Chunk
 	readLocally func(context.Context) (_ Result, hasFailed bool), askPeer func(context.Context, api.PeerServiceClient) (Result, error),
 ) (result Result) {
 	names, addresses := c.process.MemberNames, c.process.Node.GetAdvertisedAddresses()
-	firstOffset := 0
-	if preference := c.hashingPeer.Load(); preference != nil && time.Now().Before(preference.expiresAt) {
-		firstOffset = preference.offset
-	}
+	firstOffset, isPreferred := c.readers.selectReader(len(names), object.GetSize())
+	defer c.readers.releaseReader(firstOffset, object.GetSize())
 	var ownResult atomic.Pointer[Result]
-	result, err := hedge.Race(ctx, len(names), delay, func(ctx context.Context, attempt int, _ func()) (_ Result, err error) {
+	result, err := hedge.Race(ctx, len(names), delay, func(ctx context.Context, attempt int, _ func()) (zero Result, err error) {
 		offset := (firstOffset + attempt) % len(names)
 		defer func() {
-			if attempt > 0 && err == nil && ctx.Err() == nil {
-				c.hashingPeer.Store(&peerPreference{offset, time.Now().Add(peerPreferenceDuration)})
+			// A peer that only shared the load is no reason to prefer its successor.
+			if attempt > 0 && (isPreferred || firstOffset == 0) && err == nil && ctx.Err() == nil {
+				c.readers.preferReader(offset)
 			}
 		}()
 		if offset > 0 {
-			// The peer's result cancels or omits the own check, whose failure would start this probe.
-			c.ObserveOriginFailure(&pb.ProbeOriginRequest{Object: object})
-			index := (slices.Index(names, c.process.Name) + offset) % len(names)
-			return askPeer(ctx, c.peers.NewPeerService(ctx, names[index], addresses[index]))
+			index, probe := (slices.Index(names, c.process.Name)+offset)%len(names), &pb.ProbeOriginRequest{Object: object}
+			peer := c.peers.NewPeerService(ctx, names[index], addresses[index])
+			if attempt > 0 || isPreferred {
+				// The peer's result cancels or omits the own check, whose failure would start this probe.
+				c.ObserveOriginFailure(probe)
+			} else if err = c.probePeer(ctx, peer, probe); err != nil {
+				return zero, err
+			}
+			return askPeer(ctx, peer)
 		}
 		startedAt := time.Now()
 		own, hasFailed := readLocally(ctx)

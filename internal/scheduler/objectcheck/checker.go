@@ -43,7 +43,7 @@ type Checker struct {
 	hosts sync.Map
 	// isProbingOrigin allows one run of ObserveOriginFailure at a time.
 	isProbingOrigin atomic.Bool
-	hashingPeer     atomic.Pointer[peerPreference]
+	readers         readerTable
 
 	objectCheckBytes, attestedObjects prometheus.Counter
 }

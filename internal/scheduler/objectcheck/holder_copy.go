@@ -1,6 +1,7 @@
 package objectcheck
 
 import (
+	"io"
 	"net/http"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
@@ -24,7 +25,8 @@ func (c *Checker) addRootFromHolder(check objectcore.Check, report *pb.ObjectRep
 			StallTimeout: stallTimeoutFactor * c.process.GetTimeout(),
 		}
 		hashed := &pb.ObjectReport{}
-		err := verifyContents(object, check, c.newRateMonitor(check.Version), hashed)
+		object.Progress = c.newRateMonitor(check.Version)
+		err := verifyContents(object, check, hashed, func(output io.Writer) error { return object.CopyRange(output, 0, object.Size) })
 		client.CloseIdleConnections()
 		if err == nil {
 			report.Root, report.Format = hashed.GetRoot(), hashed.GetFormat()

@@ -45,9 +45,9 @@ func (h *hostState) isLimitingRequests() bool {
 	return isRecent(h.deliveredAt.Load()) && isRecent(h.failedAt.Load())
 }
 
-// copyWithRetries copies the first length bytes of object, and retries transient errors for retryTimeout. output must not fail.
-func (c *Checker) copyWithRetries(object origin.ObjectReader, output io.Writer, length int64, retryTimeout time.Duration) error {
-	host, offset, progressedAt := c.getHost(object.URL), int64(0), time.Now()
+// copyWithRetries copies length bytes of object from offset on, and retries transient errors for retryTimeout. output must not fail.
+func (c *Checker) copyWithRetries(object origin.ObjectReader, output io.Writer, offset, length int64, retryTimeout time.Duration) error {
+	host, end, progressedAt := c.getHost(object.URL), offset+length, time.Now()
 	for delay := minRetryDelay; host.starts.Acquire(object.Context, 1) == nil; delay = min(2*delay, maxRetryDelay) {
 		releaseSlot := sync.OnceFunc(func() { host.starts.Release(1) })
 		time.AfterFunc(maxStartDuration, releaseSlot)
@@ -58,8 +58,8 @@ func (c *Checker) copyWithRetries(object origin.ObjectReader, output io.Writer, 
 				host.deliveredAt.Store(new(progressedAt))
 			}
 			return len(data), nil
-		})), offset, length-offset)
-		if err == nil || origin.GetKind(err) != origin.KindTransient || length > 0 && offset == length {
+		})), offset, end-offset)
+		if err == nil || origin.GetKind(err) != origin.KindTransient || length > 0 && offset == end {
 			return err
 		}
 		host.failedAt.Store(new(time.Now()))

@@ -45,7 +45,7 @@ func TestCountsOfManyObjectsShareTheLimitOfTheirHost(t *testing.T) {
 			counts.Go(func() {
 				object := origin.ObjectReader{Context: t.Context(), Client: client, URL: "http://origin.test/rows", Size: int64(len(rows)), StallTimeout: time.Minute}
 				var output strings.Builder
-				assert.NoError(t, checker.copyWithRetries(object, &output, object.Size, countRetryTimeout))
+				assert.NoError(t, checker.copyWithRetries(object, &output, 0, object.Size, countRetryTimeout))
 				assert.Equal(t, len(rows), output.Len())
 			})
 		}

@@ -21,7 +21,7 @@ import (
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-// This file counts the JSON rows of one chunk. A count reads all bytes and verifies their SHA-256, so it is cached by that hash.
+// This file counts the JSON rows of one chunk. Unless its holders agree, a count reads all bytes and verifies their SHA-256. It is cached by that hash.
 
 const (
 	maxCachedRowCounts = 1 << 14
@@ -143,6 +143,9 @@ func (c *Checker) countChunkRows(ctx context.Context, chunk objectcore.Reference
 	if chunk.Version == 0 {
 		return countInOrigin(ctx)
 	}
+	if counts := c.askHoldersForCounts(ctx, chunk); counts != nil {
+		return counts, nil
+	}
 	return readOriginOrCopies(ctx, c, chunk, originFirst, spec.GetSize(), shrinkRemedy, countInOrigin, func(file *io.SectionReader) (rowCounts, error) {
 		return countVerifiedRows(spec, file, func(output io.Writer) error {
 			_, err := io.CopyBuffer(io.MultiWriter(output, progress), file, make([]byte, maxCopyReadSize))
@@ -183,7 +186,8 @@ func (c *Checker) countObjectRows(ctx context.Context, spec *pb.ChunkSpec, progr
 		return nil, err
 	}
 	counts, err := countVerifiedRows(spec, openCachedObject(object), func(output io.Writer) error {
-		return c.copyWithRetries(object, io.MultiWriter(output, progress), object.Size, countRetryTimeout)
+		object.Progress = io.MultiWriter(progress, writerFunc(c.countCheckedBytes))
+		return c.copyObject(object, output, countRetryTimeout)
 	})
 	if err != nil {
 		return nil, err

@@ -96,7 +96,7 @@ func TestCountsWaitForLongCountsAtAnOriginThatLimitsItsRequests(t *testing.T) {
 		for range objectCount {
 			counts.Go(func() {
 				object := origin.ObjectReader{Context: t.Context(), Client: client, URL: objectURL, Size: int64(len(rows)), StallTimeout: time.Minute}
-				assert.NoError(t, checker.copyWithRetries(object, io.Discard, object.Size, countRetryTimeout))
+				assert.NoError(t, checker.copyWithRetries(object, io.Discard, 0, object.Size, countRetryTimeout))
 			})
 		}
 		time.Sleep(minCheckHedgeDelay)

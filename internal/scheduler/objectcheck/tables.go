@@ -65,7 +65,7 @@ func (c *Checker) CheckTables(ctx context.Context, check objectcore.Check, repor
 	}
 	if check.Spec.GetFormat() == format.JSONLines {
 		// A cached count does not show that the object exists.
-		first := func() error { return c.copyWithRetries(object, io.Discard, min(object.Size, 1), probeRetryTimeout) }
+		first := func() error { return c.copyWithRetries(object, io.Discard, 0, min(object.Size, 1), probeRetryTimeout) }
 		second := func() error { return c.compareTables(ctx, check, nil) }
 		if c.isCountRunning(check.Spec) {
 			// The probe may wait for the origin until that count has ended.

@@ -36,7 +36,7 @@ func readVerifiedObject[Result any](c *Checker, object origin.ObjectReader, spec
 	object.Context, cancel = context.WithTimeout(object.Context, minCheckHedgeDelay+readTime)
 	defer cancel()
 	objectHash := sha256.New()
-	if err := c.copyWithRetries(object, io.MultiWriter(objectHash, recorder), object.Size, probeRetryTimeout); err != nil {
+	if err := c.copyObject(object, io.MultiWriter(objectHash, recorder), probeRetryTimeout); err != nil {
 		return zero, err
 	}
 	if err := compareSHA256(spec, hex.EncodeToString(objectHash.Sum(nil))); err != nil {

@@ -61,8 +61,8 @@ type Check struct {
 
 // Holder says how to reach a worker that has a copy.
 type Holder struct {
-	Name, Address string
-	Relays        []*pb.Relay
+	Name, Address, Operator string
+	Relays                  []*pb.Relay
 }
 
 // listRootHolders returns Check.Holders.

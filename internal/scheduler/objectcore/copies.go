@@ -46,5 +46,5 @@ func ListCopies(version placement.Version) []Copy {
 }
 
 func describeHolder(worker placement.Worker) Holder {
-	return Holder{worker.Name(), worker.GetRoutingAddress(), worker.Route().GetRelays()}
+	return Holder{worker.Name(), worker.GetRoutingAddress(), worker.Operator(), worker.Route().GetRelays()}
 }

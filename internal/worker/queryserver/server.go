@@ -156,6 +156,8 @@ func (s *Server) serveRequest(response *response, decoded workerapi.Request) err
 		return sendProof(request.Context(), response, pin, decoded)
 	case workerapi.Checksum:
 		return s.checksums.serveChecksum(response, pin, decoded)
+	case workerapi.RowCounts:
+		return serveRowCounts(response, pin)
 	case workerapi.EngineQuery:
 		return s.serveEngineQuery(response, pin, decoded)
 	}
