@@ -97,23 +97,38 @@ func (p *schedulerProcess) countRows(chunks []*pb.ChunkSpec, onFinished func()) 
 	finishCount()
 }
 
-// readObject calls onFinished once byteCount bytes have passed the link, at no more than rate bytes per second.
-// If isShared is set, each voter reads a share.
+// readObject calls onFinished once byteCount bytes have passed the links, at no more than rate bytes per second on each.
+// If isShared is set, each voter reads a share. Otherwise the one with the fewest unread bytes reads them all.
 func (p *schedulerProcess) readObject(byteCount int64, rate float64, isShared bool, onFinished func()) {
+	readers := []*schedulerProcess{p}
+	if byteCount > objectPieceSize && p.s.log.isVoting(p.host) {
+		for _, voter := range p.s.log.listVoters() {
+			if voter != p.host && isShared {
+				readers = append(readers, voter.process)
+			} else if !isShared && p.unreadBytes[voter.process] < p.unreadBytes[readers[0]] {
+				readers[0] = voter.process
+			}
+		}
+	}
+	if p.unreadBytes == nil {
+		p.unreadBytes = map[*schedulerProcess]int64{}
+	}
+	p.unreadBytes[readers[0]] += byteCount
+	p.readPieces(byteCount, rate, readers, onFinished)
+}
+
+func (p *schedulerProcess) readPieces(byteCount int64, rate float64, readers []*schedulerProcess, onFinished func()) {
 	if byteCount == 0 {
 		onFinished()
 		return
 	}
 	piece := min(byteCount, objectPieceSize)
 	p.s.recorder.AddOriginCheckBytes(piece)
-	readers := []*schedulerHost{p.host}
-	if isShared && p.s.log.isVoting(p.host) {
-		readers = p.s.log.listVoters()
-	}
+	p.unreadBytes[readers[0]] -= piece
 	share := piece / int64(len(readers))
 	delay := convertSeconds(float64(share) / rate)
 	for _, reader := range readers {
-		delay = max(delay, reader.process.downlink.reserveBulk(share, p.s.now))
+		delay = max(delay, reader.downlink.reserveBulk(share, p.s.now))
 	}
-	p.runAfter(delay, func() { p.readObject(byteCount-piece, rate, isShared, onFinished) })
+	p.runAfter(delay, func() { p.readPieces(byteCount-piece, rate, readers, onFinished) })
 }

@@ -48,6 +48,8 @@ type schedulerProcess struct {
 	cachedObjects map[string]time.Duration
 	// countedObjects holds the URLs of the objects whose rows the process has counted.
 	countedObjects map[string]bool
+	// unreadBytes is what each scheduler has yet to read for this one's object checks.
+	unreadBytes map[*schedulerProcess]int64
 }
 
 func (p *schedulerProcess) NextDeadline() time.Duration { return p.scheduler.NextDeadline() }

@@ -51,6 +51,8 @@ type splitBudget struct {
 	isIncomplete bool
 	// backlogBytes are assigned or queued at the priority of small changes, and partBytes are those of parts.
 	backlogBytes, partBytes float64
+	// readBytes is what the splits of this step add to Step.PendingReadBytes.
+	readBytes float64
 	// plannedCharge is the space for the parts that this step creates. previousCharge is that
 	// of the last step, whose replicas this one assigns.
 	plannedCharge, previousCharge int64
@@ -117,7 +119,8 @@ func (s *splitter) splitIfFaster(task *task, r *request, whole *fleet.Offer) boo
 		rate, wholeSeconds = max(rate, whole.Node.GetRate()), whole.GetFinishTime()
 	}
 	onePartSeconds := float64(largestSize) / rate
-	partsSeconds := max(onePartSeconds, backlogBytes/b.rate)
+	readSeconds, readBytes := s.estimateSchedulerRead(version)
+	partsSeconds := max(onePartSeconds, backlogBytes/b.rate, readSeconds)
 	if whole.IsLocal {
 		// To finish a change sooner than its queues of builds, the end of every queue would have to be split.
 		wholeSeconds -= sumOtherBuildSeconds(whole.Node, version, &s.fleet.Model)
@@ -132,7 +135,7 @@ func (s *splitter) splitIfFaster(task *task, r *request, whole *fleet.Offer) boo
 		backlogBytes, copyCount = backlogBytes+size, copyCount+1
 	}
 	b.backlogBytes, b.plannedCharge = backlogBytes, b.plannedCharge+copyCount*charge
-	b.partBytes += float64(copyCount) * size
+	b.partBytes, b.readBytes = b.partBytes+float64(copyCount)*size, b.readBytes+readBytes
 	s.repairDebt.addSeconds(s.estimateRepairDelay(float64(copyCount)*size), s.Now)
 	task.split = splitProgress{startedAt: s.Now, hasSpares: hasSpares}
 	s.tasks.emitOnVersion(task, placement.OpSplitVersion)

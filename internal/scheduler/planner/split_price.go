@@ -3,6 +3,7 @@ package planner
 import (
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 )
 
@@ -62,4 +63,16 @@ func (s *splitter) canDelayRepairs(current *changeTask, byteCount float64) bool 
 		maxDebt /= 2
 	}
 	return delay == 0 || s.repairDebt.getSeconds(s.Now)+delay <= maxDebt
+}
+
+// estimateSchedulerRead returns the wait and the bytes that a split adds if the holders of its parts cannot confirm the SHA-256.
+func (s *splitter) estimateSchedulerRead(version placement.Version) (seconds, byteCount float64) {
+	// One scheduler reads an object, at 1 Gbit/s.
+	const schedulerCount, bytesPerSecond = 3, 125e6
+	if version.HasPartClaims() || version.HasPublishedBytes() {
+		return 0, 0
+	}
+	size := float64(version.Size())
+	backlogBytes := float64(s.Step.PendingReadBytes) + s.splitBudget.readBytes
+	return max(size, (backlogBytes+size)/schedulerCount) / bytesPerSecond, size
 }
