@@ -25,10 +25,11 @@ file with the fields start, end, url, size and sha256. Nothing is submitted unle
 the whole manifest is valid. It may have up to 1 GiB.
 
 The optional fields are format, blake3, schema_hash, validated_keys, origin_checksum,
-part_hashes and parts_digest, which "chunk manifest" computes, and for a patch from "chunk diff",
-patch_url, patch_size and base_sha256 (up to 64 hashes, separated by spaces). The leader reads
-each object with rows whose validated_keys is not KEY_FIELD:START:END. A record in
-another format than the dataset's is refused without --format.
+table_summaries, part_hashes, part_claims and parts_digest, which "chunk manifest" computes,
+and for a patch from "chunk diff", patch_url, patch_size and base_sha256 (up to 64 hashes,
+separated by spaces). The leader reads each object with rows whose validated_keys is not
+KEY_FIELD:START:END. A record in another format than the dataset's is refused
+without --format.
 
 CSV may be separated by commas, semicolons, tabs or |, and have its fields in any order.
 Text is UTF-8, or UTF-16 with a byte order mark. A title and # comments are skipped. A line

@@ -5,6 +5,7 @@
 //	GET  /v1/versions/{id}/rows-proof?from=&to=  the input of a rows.Verifier; start is its ResumeOffset
 //	GET  /v1/versions/{id}                       the version's bytes, for a peer that checks their SHA-256; supports HEAD and one Range
 //	GET  /v1/versions/{id}/checksum?start=&end=  the big-endian CRC-32 of the bytes [start, end), which continues that in seed
+//	GET  /v1/versions/{id}/row-counts            an encoded pb.CountRowsResponse
 //	POST /v1/versions/{id}/query?from=&to=       the answer of the worker's engine to the request body
 //	POST /v1/scans?targets=                      a pb.ScanAnswer for each target, to the pb.ScanRequest in the body
 //	GET  /v1/inventory                           the IDs of the held versions, 8 big-endian bytes each

@@ -54,8 +54,6 @@ type objectTask struct {
 	// doubtingOperators have had a worker that found a part of the pending version missing or wrong.
 	doubtingOperators []string
 	passed            validations
-	// hadEarlierRelease means that a worker of v0.3.0 has had a replica, even if it is upgraded by now.
-	hadEarlierRelease bool
 	// report is the last result, until it has taken effect.
 	report       *pb.ObjectReport
 	lastError    string

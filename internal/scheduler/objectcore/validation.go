@@ -19,7 +19,7 @@ type validations uint8
 const (
 	// validationOfFooters covers the keys, the rows and the schema of a Parquet or ZIP chunk, and the row count of a JSON Lines correction.
 	validationOfFooters validations = 1 << iota
-	// validationOfJSONTables replaces holders that do not read a ZIP chunk as tables.
+	// validationOfJSONTables covers the JSON Lines tables of a ZIP chunk in parts, by their row spans or else by a read.
 	validationOfJSONTables
 	// validationOfSHA256 replaces holders that have only parts, unless they confirm its states in bytes from the origin.
 	validationOfSHA256
@@ -125,11 +125,7 @@ func (task *objectTask) listMissingValidations(state *placement.State) (needed v
 	// The step that records a detected format can also decide the change.
 	if chunkFormat := cmp.Or(version.Format(), task.report.GetFormat()); format.HasSchema(chunkFormat) && !version.WasVisible() {
 		needed |= validationOfFooters
-		for replica := range version.Replicas() {
-			// The release that added parts also added the format Zip.
-			task.hadEarlierRelease = task.hadEarlierRelease || !replica.Worker().SupportsParts()
-		}
-		if chunkFormat == format.Zip && (version.HasParts() || task.hadEarlierRelease) {
+		if chunkFormat == format.Zip && version.HasParts() {
 			needed |= validationOfJSONTables
 		}
 	}

@@ -22,6 +22,7 @@ const chunkSize = 1000
 
 // harness runs a planner against ideal workers, one cycle a second.
 type harness struct {
+	pendingReadBytes int64
 	*placementtest.Fixture
 	t         *testing.T
 	planner   *planner.Planner
@@ -197,6 +198,7 @@ func (h *harness) newChunks(firstIndex, count int64) (chunks []*pb.ChunkSpec) {
 func (h *harness) newStep() *planner.Step {
 	return &planner.Step{
 		Now: h.now, ExpiredNumber: h.ExpiredNumber, ArchivedSequence: h.GetArchivedSequence(), MassFailure: h.massFailure, OldestReadable: h.oldestReadable,
+		PendingReadBytes: h.pendingReadBytes,
 	}
 }
 

@@ -1,12 +1,15 @@
 package planner_test
 
 import (
+	"crypto/sha256"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
@@ -354,5 +357,25 @@ func TestDiskWithoutAReportedRateIsExpectedToBeLikeItsPool(t *testing.T) {
 		version := h.putEdits(versions[:1], partCount).Adds()[0]
 		h.runCycles(1)
 		assert.Equal(t, expectsParts, version.HasParts(), "build rate %d", buildRate)
+	}
+}
+
+func TestBacklogOfTheSchedulersReadsPreventsOnlyASplitWithoutStates(t *testing.T) {
+	for _, hasStates := range []bool{false, true} {
+		h, _, _ := newPartsHarness(t)
+		h.pendingReadBytes = 10e9
+		chunk := h.NewChunkWithParts(0, 10, chunkSize, partCount)
+		if hasStates {
+			var offset int64
+			for _, part := range chunk.Parts {
+				offset += part.Size
+				part.Sha256State = part.Sha256 + strings.Repeat("00", int(offset%sha256.BlockSize))
+			}
+			chunk.Parts[partCount-1].Sha256State = chunk.Sha256
+			parts.UpdateDigest(chunk)
+		}
+		version := h.Put(chunk).Adds()[0]
+		h.runCycles(2)
+		assert.Equal(t, hasStates, version.HasParts())
 	}
 }
