@@ -100,6 +100,12 @@ func serveHistory(ctx context.Context, listener net.Listener, config Config) err
 	s.process.Go(func() { s.reports.WatchLeader(ctx) })
 	s.process.Go(func() { s.driver.WriteLogRecords(ctx) })
 	s.process.Go(func() { s.origins.SynchronizeClocks(ctx) })
+	s.process.Go(func() {
+		s.origins.WatchAvailability(ctx, func() bool {
+			leader, _ := s.process.Node.GetLeader()
+			return leader == s.process.Name
+		})
+	})
 	s.process.Go(func() { s.process.Credentials.RunRenewal(ctx, s.process.Logger) })
 	s.process.Go(func() { s.pollPeerClocks(ctx, config.Peers) })
 	group.Go(func() error { return s.converter.Run(ctx) })

@@ -145,7 +145,7 @@ func (s *server) connectParts(archiveLocator *archive.Locator, config Config, pr
 	s.nodes = nodeserver.NewService(p, s.driver, s.handshakes, s.origins, s.objectCache)
 	s.usage = usageserver.NewService(p, s.driver, peerClient)
 	s.readForwarder = s.nodes.NewReadForwarder(relayNode, workerDialer)
-	gauges.Register(p, s.driver, s.checkReady, s.nodes.CountStreams)
+	gauges.Register(p, s.driver, s.checkReady, s.nodes.CountStreams, s.origins.DescribeOutage)
 
 	s.archiver = archiver.New(p, s.driver, archiver.Config{Locator: archiveLocator, OnConflict: s.recovery.HandleArchiveConflict, OnFailure: s.objects.ObserveOriginFailure})
 	*output = coreOutput{s.driver, s.nodes, s.reports, s.objects, s.workers, s.archiver}

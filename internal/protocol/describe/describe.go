@@ -140,7 +140,8 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		warnings = append(warnings, warning)
 	}
 	if problem := status.GetOriginProblem(); problem != "" {
-		warnings = append(warnings, "downloads from the origin fail: "+problem)
+		warnings = append(warnings, "downloads from the origin fail, so uploads and changes wait: "+problem+
+			"; remedy: start the origin, or check the network and the schedulers' access to it")
 	}
 	faulty := status.GetFaultyWorkers()
 	for _, worker := range faulty[:min(len(faulty), maxListedItems)] {

@@ -21,6 +21,7 @@ func (s *apiService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb
 	if err != nil {
 		return nil, err
 	}
+	response.OriginProblem = cmp.Or(response.OriginProblem, s.origins.DescribeOutage())
 	response.Leader, response.Schedulers = s.process.Name, convertMembers(s.process.Node.ListMembers(ctx))
 	return response, nil
 }

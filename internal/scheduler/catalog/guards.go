@@ -51,7 +51,34 @@ func (d Dataset) SelectSchemaReferences(start, end int64, followsAddition bool) 
 	if len(references.Removed)+len(references.Neighbors) == 0 {
 		references.Neighbors = d.ListSchemaReferences(start, end)
 	}
+	// A writer can give a batch without rows any columns, or none, so the chunks beside it count too.
+	for _, version := range slices.Concat(references.Removed, references.Neighbors) {
+		if version.isEmpty() {
+			addNeighbor(skipEmptyVersions(version, func(current Version) Version {
+				before, _ := d.visible.FindNeighbors(current.start)
+				return before
+			}))
+			addNeighbor(skipEmptyVersions(version, func(current Version) Version {
+				_, after := d.visible.FindNeighbors(current.end)
+				return after
+			}))
+		}
+	}
 	return references
+}
+
+// isEmpty is false if the version's row counts are unknown.
+func (v Version) isEmpty() bool { return v.HasTables() && !format.HasRows(v.Tables()) }
+
+// skipEmptyVersions returns the first version that getNext reaches and that is not empty, or the zero value.
+func skipEmptyVersions(version Version, getNext func(Version) Version) Version {
+	const maxSkippedCount = 1024
+	for range maxSkippedCount {
+		if version = getNext(version); version.IsZero() || !version.isEmpty() {
+			return version
+		}
+	}
+	return Version{}
 }
 
 // AreMatchedBy reports whether the stored hashes show that an addition with schemaHash passes.

@@ -15,15 +15,18 @@ import (
 // statusCollector reads the gauges at each scrape. Only the leader exports those
 // of the cluster, so that a follower's stale values raise no alert.
 type statusCollector struct {
-	process      *process.Process
-	driver       *driver.Driver
-	checkReady   func() error
-	countStreams func() int
+	process              *process.Process
+	driver               *driver.Driver
+	checkReady           func() error
+	countStreams         func() int
+	describeOriginOutage func() string
 }
 
 // Register adds the gauges to the registry of process.
-func Register(process *process.Process, driver *driver.Driver, checkReady func() error, countStreams func() int) {
-	process.Registry.MustRegister(statusCollector{process, driver, checkReady, countStreams})
+func Register(
+	process *process.Process, driver *driver.Driver, checkReady func() error, countStreams func() int, describeOriginOutage func() string,
+) {
+	process.Registry.MustRegister(statusCollector{process, driver, checkReady, countStreams, describeOriginOutage})
 }
 
 // Describe sends nothing, because the set of metrics varies.
@@ -88,7 +91,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"relays", "Gateways in contact that relay.", float64(status.Relays)},
 		{"relayed_workers", "Workers that are not dead, and that only relays reach.", float64(status.RelayedWorkers)},
 		{"silent_gateways", "Gateways that have stopped reporting.", float64(len(status.SilentGateways))},
-		{"origin_failing", "1 while so many workers fail to download from the origin that the fault is not theirs.", convertBool(status.OriginProblem != "")},
+		{"origin_failing", "1 while an origin does not answer the leader, or many workers fail to download from it.",
+			convertBool(status.OriginProblem != "" || c.describeOriginOutage() != "")},
 		{"archive_lag_seconds", "Time since the archive last had every record of the catalog, and no failed request or verification.", status.GetArchive().GetLagSeconds()},
 		{"unarchived_records", "Committed records of the catalog that the archive is not known to have.", float64(status.GetArchive().GetUnarchivedRecords())},
 		{"wrong_objects", "Visible versions whose object in the origin is missing or wrong.", float64(len(status.WrongObjects))},
