@@ -4,24 +4,23 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 )
 
 func TestDeadOriginShowsWithItsRemedyBesideASeparateArchive(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, shortRetention)
-	schedulers := dev.listNodes("scheduler")
-	for index := range schedulers {
-		killNode(t, schedulers[index])
-		w.startNode(&schedulers[index], "--archive", "file://"+w.getPath("separate"))
-		w.waitUntilSchedulersRecover()
-	}
-	w.putRows(100, 1)
-	origin := dev.listNodes("origin")[0]
-	killNode(t, origin)
+	archiveURL := "file://" + t.TempDir()
+	cluster, _ := w.openCluster(localcluster.Config{GetEnvironment: func(*localcluster.Node) []string { return []string{"CHUNKSCHED_ARCHIVE=" + archiveURL} }})
+	origin := cluster.ListNodes(localcluster.RoleOrigin)[0]
+	origin.Kill()
 	assert.Contains(t, waitForPage(t, w.startDashboard(), "does not answer the leader"), "remedy: start the origin")
-	waitUntil(t, "the leader's gauge is 1", func() bool { return sumMetric(t, dev.getNode(w.getStatus().Leader), "chunksched_origin_failing") == 1 })
+	waitUntil(t, "the leader's gauge is 1", func() bool {
+		return sumMetric(t, node{MetricsURL: cluster.GetNode(w.getStatus().Leader).MetricsURL()}, "chunksched_origin_failing") == 1
+	})
 
-	w.startNode(&origin)
+	require.NoError(t, origin.Start())
 	waitUntil(t, "the warning ends", func() bool {
 		return runJSONCommand[struct {
 			Problem string `json:"origin_problem"`
