@@ -17,7 +17,7 @@ func TestDeadOriginShowsWithItsRemedyBesideASeparateArchive(t *testing.T) {
 	origin.Kill()
 	assert.Contains(t, waitForPage(t, w.startDashboard(), "does not answer the leader"), "remedy: start the origin")
 	waitUntil(t, "the leader's gauge is 1", func() bool {
-		return sumMetric(t, node{MetricsURL: cluster.GetNode(w.getStatus().Leader).MetricsURL()}, "chunksched_origin_failing") == 1
+		return sumMetric(t, node{MetricsURL: cluster.GetNode(w.getStatus().Leader).MetricsURL()}, "origin_failing") == 1
 	})
 
 	require.NoError(t, origin.Start())

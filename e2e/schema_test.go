@@ -81,3 +81,22 @@ func TestWritersOfOneTableAgreeOnItsSchema(t *testing.T) {
 	require.Len(t, hashes, 3)
 	assert.Len(t, slices.Compact(hashes), 1)
 }
+
+func TestEmptyBatchWithOtherColumnsIsNoReferenceByItself(t *testing.T) {
+	type keyRow struct {
+		Key int64 `parquet:"key"`
+	}
+	w := newWorkspace(t)
+	w.startDev("--workers", "1", "--gateways", "1")
+	w.runCommand("dataset create events --replicas 1")
+	w.writeFile("first.parquet", encodeValue(t, 0, int64(1)))
+	w.writeFile("empty.parquet", formattest.EncodeParquet(t, []keyRow{}))
+	w.writeFile("changed.parquet", encodeValue(t, 3, 0.4))
+	w.writeFile("next.parquet", encodeValue(t, 3, int64(2)))
+	w.runCommand("chunk put events first.parquet --range 0:1 --wait")
+	w.runCommand("chunk put events empty.parquet --range 1:2 --allow-empty --allow-schema-change --wait")
+	w.runCommand("chunk put events empty.parquet --range 2:3 --allow-empty --wait")
+	assert.Contains(t, w.runFailingCommand("chunk put events changed.parquet --range 3:4 --wait"), "the schema differs")
+	w.runCommand("chunk put events next.parquet --range 3:4 --wait")
+	assert.Len(t, w.listChunks(), 4)
+}

@@ -91,7 +91,7 @@ func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash
 		if err != nil && isRemoved {
 			return err
 		}
-		if readErr = cmp.Or(readErr, err); expected == nil {
+		if readErr = cmp.Or(readErr, err); expected == nil || isUntypedEmptyBatch(reference.Spec, expected) {
 			continue
 		}
 		if loss := schema.DescribeLoss(expected); loss != "" && isRemoved {
@@ -107,6 +107,17 @@ func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash
 		return nil
 	}
 	return cmp.Or(readErr, differenceErr)
+}
+
+// isUntypedEmptyBatch reports whether a chunk has neither a row nor a column with a type, as a
+// writer without a schema produces for an empty batch. It then says nothing about the dataset's columns.
+func isUntypedEmptyBatch(chunk *pb.ChunkSpec, schema format.Schema) bool {
+	for _, columnType := range schema {
+		if columnType != "NULL" {
+			return false
+		}
+	}
+	return len(chunk.GetTables()) > 0 && !format.HasRows(chunk.GetTables())
 }
 
 // refreshSchemaHash returns the present hash of a reference, or else the stored one. v0.4.0 hashed
