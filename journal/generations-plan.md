@@ -39,9 +39,9 @@ Ends known issues 4, 45 and 46 of v0.5.0.
 | `placement/transaction.go` | The number is `ComputeNextStep`, or the first of `publish_generation`. Retention starts from the release. |
 | `placement/recovery.go` | Keep the snapshot history across a seal. |
 | `planner` (publication), `schedulercore/cycle.go` | `SelectPublication` and `ListWithdrawals`. Decisions wait for `ComputeReservationDelay`. `NeedsRollover` reserves an empty generation. |
-| `schedulercore/committee.go`, `core.go` | Push the position after a publication too. Withdraw only after a fresh quorum: `getQuorumSequence` over reports since the floor's loss. |
-| `schedulercore/held_publications.go` | **It stays,** and its condition becomes `Progress.IsReleased`. `Barrier.stored_sequence` becomes the lower of both sequences. |
-| `schedulercore/archive.go`, `overlapping_polls.go` | `recordProof` waits for `IsHeadPublished`. `isFenced` does not. |
+| `schedulercore/committee.go` | Withdraw only after a fresh quorum: `getQuorumSequence` over reports since the floor's loss. |
+| `schedulercore/held_publications.go` | **It stays.** Its condition is already that of `Progress.IsReleased`: call that. |
+| `schedulercore/head_proofs.go` | `IsHeadPublished` replaces `FindFirstDecidedSequence`. It also waits for the publication of a withdrawal. |
 | `schedulercore/witnesses.go` | Delete `recordIssuedNumbers`, in C. |
 
 Numbers stop being consecutive. Deltas already name their base, but check each `+ 1` on a number: `quarantine.go`, `delta_history.go`, `held_publications.go`, `protocol/snapshot/changed_ranges.go`, and the lag in commits that `status`, the watermark and the metrics compute by subtraction. That last one is the main risk: use the commit times.
@@ -72,7 +72,7 @@ Ends known issues 5, 7, 9 to 11, 14, 30 and 31.
 | `schedulercore/committee.go` | `CoversVote` replaces `containsPosition` and the digests. |
 | `recovery/recover.go` | `recover` on `AwaitAdministrator` seals with `StartLineage`. Without a loss, its waiver seals again at `ComputeGenerationAfterLoss`. The position that stopped a leader must be in the next seal, as `RecordRollback` is today. |
 | `recovery/disk.go` | A disk's position goes through `Resolve` before the disk is set aside. A recovery loads only the archive. |
-| delete in `schedulercore` | `lost_history.go`, `lost_sequences.go`, `other_branch.go`, `disk_evidence.go`, `cluster_age.go`, most of `archive_proof.go` and of `hello.go` |
+| delete in `schedulercore` | `lost_history.go`, `lost_sequences.go`, `rollback_claims.go`, `other_branch.go`, `disk_evidence.go`, `cluster_age.go`, most of `archive_proof.go` and of `hello.go` |
 | delete in `recovery` | `numbers.go`, `last_epoch.go`, `former_cluster.go`, `other_branch.go`, `disk_check.go`, and the address checks of `copy.go` |
 | delete elsewhere | `archive/outdated.go`, `consensus/consent.go`, `nodeprotocol/{epoch,archive_proof}.go`; `catalog/epoch_ends.go` shrinks to what a replay needs |
 

@@ -1,6 +1,6 @@
 # Generations and positions
 
-Package `internal/protocol/generation` has the rules, and `archivemodel` executes them. **The product does not use them yet.** [The plan](generations-plan.md) wires them in.
+Package `internal/protocol/generation` has the rules, and `archivemodel` executes them. **The product does not use that package yet.** [The plan](generations-plan.md) wires them in.
 
 ## Problem
 
@@ -45,8 +45,8 @@ The general form: a leader can be set back to any state in which it may still wi
 ### Findings
 
 - **The publication's write stays**, although a recovery no longer needs it for the number. Without it, a rewound leader whose committee is silent withdraws a change that was shown.
-- **The committee must have the publication, and not only the decision.** Otherwise a leader that is rewound to between the two gets its votes in an outage, and renews leases on the replaced version. v0.5.0 has this gap, until the workers' next heartbeat. Closing it adds a round trip beside that write.
-- **A read of the head proves a leader only once it has published each generation in that head.** After a timeout of the publication's write, the archive looks the same with and without it.
+- **The committee must have the publication, and not only the decision.** Otherwise a leader that is rewound to between the two gets its votes in an outage, and renews leases on the replaced version. v0.5.0 has this gap until the workers' next heartbeat, and [it is closed](bugs/rewind-to-a-decision-renews-leases.md).
+- **A read of the head proves a leader only once it has published each generation in that head.** After a timeout of the publication's write, the archive looks the same with and without it. The product has this rule too.
 - **A withdrawal waits for a majority of the committee to report,** or to have no lease. One of them has the publication that the archive missed.
 - **A generation ends with its commit.** If a later decision could join it, a rewound leader would release the shorter one under the same number.
 - **A position needs a sequence.** A generation alone reveals no lost revocation or submission, which today's proof does.
@@ -73,7 +73,7 @@ The general form: a leader can be set back to any state in which it may still wi
 | 10: a returning disk stops nothing | Ends. A disk's position follows rule 3. |
 | 12, 13, 15 | End with the workers and gateways of earlier releases. |
 | 14: a fill on an earlier clock | Ends, because lineages have IDs. The model checks that with a clock that is set back. |
-| 16: `snapshot` is stale after a rewind | Ends once that call waits for a proof, like the listings. |
+| 16: `snapshot` is stale after a rewind | Ended: that call now waits for a proof, like the listings. |
 
 ## What remains
 

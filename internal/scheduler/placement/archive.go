@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -16,6 +17,18 @@ func (s *State) UnarchivedRecords() []*pb.CatalogRecord { return slices.Clip(s.u
 
 // HasDecidedChanges reports whether a change is decided and not yet visible.
 func (s *State) HasDecidedChanges() bool { return s.decidedChanges.Len() > 0 }
+
+// FindFirstDecidedSequence returns the record of the oldest decision that is neither published nor withdrawn, or math.MaxUint64.
+func (s *State) FindFirstDecidedSequence() uint64 {
+	first := uint64(math.MaxUint64)
+	s.decidedChanges.Scan(func(_ uint64, change Change) bool {
+		if change.IsDecisionInForce() {
+			first = min(first, change.DecidedSequence())
+		}
+		return true
+	})
+	return first
+}
 
 // HasUnroutedRecords reports whether a command with archivedSequence would change the snapshot.
 func (s *State) HasUnroutedRecords(archivedSequence uint64) bool {

@@ -57,6 +57,8 @@ type ArchiveResult struct {
 type archiveProgress struct {
 	// sequence is the last that a write of this term has confirmed.
 	sequence uint64
+	// storedSequence is the last that the store has acknowledged, which can precede that confirmation.
+	storedSequence uint64
 	// request is in flight since requestedAt, or nil.
 	request      *ArchiveRequest
 	requestedAt  time.Duration
@@ -69,6 +71,7 @@ type archiveProgress struct {
 	// confirmedAt is the start of the last request that succeeded, if isConfirmed.
 	confirmedAt time.Duration
 	isConfirmed bool
+	headProofs  headProofs
 	// failure is the error of the last request.
 	failure error
 	// damage is the error of the last verification. Each one since damagedAt has failed.
@@ -123,6 +126,7 @@ func (l *leader) observeRecords(records []*pb.CatalogRecord, now time.Duration) 
 		progress.currentAt = now
 	}
 	progress.unarchivedBytes += sumRecordBytes(records)
+	l.finishHeadProofs(now)
 	if progress.proposedURL != "" && progress.proposedURL == l.state.Catalog().ArchiveURL() {
 		progress.proposedURL = ""
 	}
@@ -211,7 +215,7 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 	progress.sequence = request.GetLastSequence()
 	progress.unarchivedBytes = sumRecordBytes(l.listUnarchivedRecords())
 	progress.confirmedAt, progress.isConfirmed, l.fence.isArchivedRosterLost = progress.requestedAt, true, false
-	l.recordProof(progress.requestedAt, now)
+	l.recordHeadRead(progress.requestedAt, now)
 	l.requestPublication(formerSequence, now)
 	c.ObserveStoredSegment(progress.sequence, now)
 }

@@ -184,6 +184,7 @@ func (l *leader) updateWitnessedSequence(now time.Duration) {
 	}
 	l.fence.witnessedSequence = max(l.fence.witnessedSequence, sequence)
 	l.requestPublication(before, now)
+	l.releaseWitnessedPublications(now)
 }
 
 // getPublishableSequence returns the last record that both the archive and the committee have.

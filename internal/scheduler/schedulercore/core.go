@@ -171,7 +171,7 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 // Committed handles a command that the machine has just applied.
 func (c *Core) Committed(commit *Commit, now time.Duration) {
 	c.holdPublications(commit.Records, now)
-	c.releasePublications(max(c.GetArchivedSequence(), commit.Command.GetBarrier().GetStoredSequence()), now)
+	c.releasePublications(max(c.state.ArchivedSequence(), commit.Command.GetBarrier().GetStoredSequence()), now)
 	c.updateSharedSnapshots(commit, now)
 	if commit.Delta != nil {
 		c.commitTimes.Record(c.state.Number(), now)
@@ -183,7 +183,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 		c.pushAssignments(commit)
 		c.pushDelta(commit)
 	}
-	if c.updateCommittee(now) || len(commit.Records) > 0 && (c.state.HasDecidedChanges() || c.state.HasUnroutedRecords(c.state.Catalog().Sequence())) {
+	if c.updateCommittee(now) || len(commit.Records) > 0 && (c.state.HasDecidedChanges() || len(c.output.held) > 0 || c.state.HasUnroutedRecords(c.state.Catalog().Sequence())) {
 		c.pushPosition()
 	}
 	if barrier := commit.Command.GetBarrier(); barrier != nil && commit.Err == nil {
@@ -216,7 +216,7 @@ func (c *Core) StepDown(time.Duration) { c.leader = nil }
 
 // Tick runs the timers that are due.
 func (c *Core) Tick(now time.Duration) {
-	c.releasePublications(c.GetArchivedSequence(), now)
+	c.releasePublications(c.state.ArchivedSequence(), now)
 	if now >= c.forwarder.flushAt || (c.leader != nil && now >= c.leader.getDeadline()) {
 		c.flushReports(now)
 	}

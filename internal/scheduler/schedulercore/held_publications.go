@@ -9,9 +9,10 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file delays the gateways' updates from a publication on, until the archive has its record. A recovery would otherwise
-// publish the change again with a later number, and refuse the base of whoever had read it. That refusal is
-// safe, so an archive that fails or is slow delays them for less than two heartbeat intervals.
+// This file delays the gateways' updates from a publication on, until the archive and the committee have its record.
+// Without the archive, a recovery would publish the change again with a later number, and refuse the base of whoever
+// had read it. Without the committee, a leader that is rewound to the decision would get its votes. Leases
+// queue behind those updates, so the delay ends in less than two heartbeat intervals in any case.
 
 // getHoldTimeout leaves the time to renew a lease. Together with the gap since the last heartbeat, it is below a gateway's silence timeout.
 func getHoldTimeout(current settings.Settings) time.Duration {
@@ -35,7 +36,7 @@ type heldUpdate struct {
 type holdingOutput struct {
 	Output
 	held []heldPublication
-	// storedSequence is the last record that the archive's store is known to have. It can precede that record's commit here.
+	// storedSequence is the last record that the archive's store and the committee are known to have. It can precede that record's commit here.
 	storedSequence uint64
 	// releasedNumber is that of the last heldPublication that has left held.
 	releasedNumber uint64
@@ -104,12 +105,18 @@ func (c *Core) releasePublications(storedSequence uint64, now time.Duration) (ha
 // ObserveStoredSegment says that the store has acknowledged the records up to sequence. The hold does not
 // wait for the listing that confirms them, which fails only where it would end at its timeout anyway.
 func (c *Core) ObserveStoredSegment(sequence uint64, now time.Duration) {
-	if hasReleased := c.releasePublications(sequence, now); c.leader != nil {
-		if hasReleased {
-			// The followers hold the same publications.
-			c.leader.announceStoredSequence()
-		}
-		c.leader.recordAwaitedPhases(now)
+	if l := c.leader; l != nil {
+		l.archive.storedSequence = max(l.archive.storedSequence, sequence)
+		l.releaseWitnessedPublications(now)
+		l.recordAwaitedPhases(now)
+	}
+}
+
+func (l *leader) releaseWitnessedPublications(now time.Duration) {
+	sequence := min(max(l.archive.storedSequence, l.core.GetArchivedSequence()), l.fence.witnessedSequence)
+	if l.core.releasePublications(sequence, now) {
+		// The followers hold the same publications.
+		l.announceStoredSequence()
 	}
 }
 

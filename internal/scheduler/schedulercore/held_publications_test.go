@@ -135,6 +135,7 @@ func TestUnconfirmedSegmentEndsAHoldButPublishesNoDecision(t *testing.T) {
 	require.Equal(t, catalog.Pending, h.machine.State().Version(2).Phase())
 
 	number := h.publishWithoutArchive()
+	h.runFor(time.Second) // The committee confirms the publication.
 	require.True(t, h.core.IsSnapshotHeld(number))
 	h.core.ObserveStoredSegment(h.machine.State().Catalog().Sequence(), h.now)
 	require.GreaterOrEqual(t, h.getSentNumber(), number)

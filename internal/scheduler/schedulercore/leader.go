@@ -154,7 +154,7 @@ func advanceDeadline(deadline, period, now time.Duration) time.Duration {
 }
 
 func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
-	barrier := &pb.Barrier{Periodic: isPeriodic, FirstOfTerm: l.barrierCount == 0, StoredSequence: l.core.GetArchivedSequence()}
+	barrier := &pb.Barrier{Periodic: isPeriodic, FirstOfTerm: l.barrierCount == 0, StoredSequence: l.core.output.storedSequence}
 	l.barrierCount++
 	l.witnesses.beginCheck(l.barrierCount)
 	l.extraBarrierAt = timeline.Never

@@ -42,6 +42,6 @@ func (l *leader) finishOverlappingPoll(request *ArchiveRequest, result ArchiveRe
 	startedAt, isInFlight := l.archive.overlapping.startTimes[request]
 	delete(l.archive.overlapping.startTimes, request)
 	if isInFlight && result.Err == nil && !result.NeedsWrite {
-		l.recordProof(startedAt, now)
+		l.recordHeadRead(startedAt, now)
 	}
 }
