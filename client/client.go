@@ -85,6 +85,8 @@ type Client struct {
 	clusterID atomic.Pointer[string]
 	// lastAttemptAnswered means that the last attempt on a scheduler got a response.
 	lastAttemptAnswered atomic.Bool
+	// submissionSlots has an element for each SubmitChange in progress.
+	submissionSlots chan struct{}
 	// minSnapshot is the highest snapshot number seen.
 	minSnapshot atomic.Uint64
 	// gatewayNames are the URLs of the gateways, without their passwords.
@@ -127,6 +129,7 @@ func New(config Config) (*Client, error) {
 	schedulerTransport := newTransport(config.SchedulerTLS)
 	schedulerTransport.DialContext = c.schedulerTraffic.dialAddress
 	c.commitDelay.Transport = addresslist.Transport{RoundTripper: schedulerTransport, List: c.schedulers}
+	c.submissionSlots = make(chan struct{}, maxConcurrentSubmissions)
 	c.schedulerHTTP = &http.Client{Transport: &c.commitDelay}
 	// Short-lived clients would otherwise all load the first gateway.
 	c.gatewayIndex.Store(rand.Int64N(int64(max(1, len(config.Gateways)))))

@@ -24,6 +24,10 @@ import (
 const (
 	initialBackoff = 20 * time.Millisecond
 	maxBackoff     = 250 * time.Millisecond
+	// The delay after each refusal for overload doubles from maxBackoff up to this.
+	maxOverloadBackoff = 4 * time.Second
+	// maxConcurrentSubmissions is below a scheduler's limit on the calls of one name. Further ones wait in the client.
+	maxConcurrentSubmissions = 896
 	// renewalCheckInterval is the period of StartRenewal.
 	renewalCheckInterval = time.Second
 	// requestBytesPerTimeout is the size of a log entry. A scheduler commits a larger request
@@ -73,6 +77,8 @@ func hasRefusalCode(err error, code connect.Code) bool {
 type transientError struct {
 	error
 	timedOut bool
+	// isOverload means that the node works, and has refused the call for a limit.
+	isOverload bool
 	// isNodeUnusable means that only another node can succeed.
 	isNodeUnusable bool
 	// node is set if the attempt went to another node than the one that it was given.
@@ -89,6 +95,7 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 	timeout, backoff := c.config.AttemptTimeout, initialBackoff
 	first, unusableCount := int(preferred.Load()), 0
 	var commonReason string
+	var overloadBackoff time.Duration
 	reasonCounts := map[string]int{}
 	for count := 1; ; count++ {
 		index := (first + count - 1) % len(nodes)
@@ -110,7 +117,10 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 		if failure.timedOut {
 			timeout *= 2
 		}
-		if count%len(nodes) == 0 {
+		if failure.isOverload {
+			overloadBackoff = min(max(2*overloadBackoff, maxBackoff), maxOverloadBackoff)
+			ctxtime.Sleep(ctx, min(overloadBackoff/2+rand.N(overloadBackoff/2), time.Until(deadline)))
+		} else if count%len(nodes) == 0 {
 			ctxtime.Sleep(ctx, backoff/2+rand.N(backoff/2))
 			backoff = min(2*backoff, maxBackoff)
 		}
@@ -170,8 +180,8 @@ func (c *Client) retryScheduler(ctx context.Context, attempt func(addresses []st
 			return transientError{error: err, isNodeUnusable: true}
 		}
 		failure, isTransient := errors.AsType[transientError](err)
-		needsSelection = isTransient
-		c.lastAttemptAnswered.Store(!isTransient)
+		needsSelection = isTransient && !failure.isOverload
+		c.lastAttemptAnswered.Store(!needsSelection)
 		if isTransient {
 			failure.node, failure.commitDelay = addresses[index], c.commitDelay.GetDelay()
 			return failure
@@ -207,6 +217,14 @@ func callScheduler[Request proto.Message, Response any](ctx context.Context, c *
 func callSchedulerWithTimeoutFactor[Request proto.Message, Response any](ctx context.Context, c *Client, timeoutFactor int,
 	method func(schedulerService, context.Context, Request) (*Response, error), request Request,
 ) (response *Response, err error) {
+	if _, isSubmission := any(request).(*pb.SubmitChangeRequest); isSubmission {
+		select {
+		case c.submissionSlots <- struct{}{}:
+			defer func() { <-c.submissionSlots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	c.identifyRequest(request)
 	requestBytes := proto.Size(request)
 	timeoutFactor += requestBytes / requestBytesPerTimeout
@@ -238,7 +256,7 @@ func classifyError(err error) error {
 	case connect.CodeDeadlineExceeded:
 		return transientError{error: errors.New("no answer before the timeout"), timedOut: true}
 	case connect.CodeUnavailable, connect.CodeCanceled, connect.CodeUnknown, connect.CodeInternal:
-		return transientError{error: err}
+		return transientError{error: err, isOverload: slices.ContainsFunc(connectError.Details(), isDetailOfType[*pb.Overload])}
 	default:
 		switch {
 		case !connectError.IsRemote() && code == connect.CodeInvalidArgument:
@@ -247,12 +265,12 @@ func classifyError(err error) error {
 		case !connectError.IsRemote() && code == connect.CodeResourceExhausted:
 			return fmt.Errorf("%w: %s", ErrResponseTooLarge, connectError.Message())
 		}
-		return &RefusalError{Code: code, Message: connectError.Message(), isConflict: slices.ContainsFunc(connectError.Details(), isConflictDetail)}
+		return &RefusalError{Code: code, Message: connectError.Message(), isConflict: slices.ContainsFunc(connectError.Details(), isDetailOfType[*pb.Conflict])}
 	}
 }
 
-func isConflictDetail(detail *connect.ErrorDetail) bool {
-	message, _ := connectproto.UnmarshalErrorDetail(detail) // A detail of an unknown type is no conflict.
-	_, isConflict := message.(*pb.Conflict)
-	return isConflict
+func isDetailOfType[Message proto.Message](detail *connect.ErrorDetail) bool {
+	message, _ := connectproto.UnmarshalErrorDetail(detail) // A detail of an unknown type matches none.
+	_, matches := message.(Message)
+	return matches
 }

@@ -105,7 +105,7 @@ func LimitCalls(limit int, getIdentity func(context.Context) pki.Identity) conne
 			identity := getIdentity(ctx)
 			defer addCalls(identity.Name, -1)
 			if addCalls(identity.Name, 1) > limit {
-				return connect.Errorf(connect.CodeUnavailable, "%s exceeds the limit of %d concurrent calls", identity, limit)
+				return NewOverloadError("%s exceeds the limit of %d concurrent calls", identity, limit)
 			}
 			return next(ctx, spec, stream)
 		}

@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"github.com/fathom-archive/chunksched/internal/scheduler/calllimit"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -26,7 +27,7 @@ func (s *Submitter) checkAdmission(caller pki.Identity, requests []*pb.ChangeReq
 	view = s.driver.Lock()
 	defer view.Unlock()
 	if _, err := view.Catalog().ResolveParsedChange(parsed, caller.Name, view.State.Number()); catalog.HasErrorCode(err, catalog.Unavailable) {
-		return limitErr
+		return calllimit.NewOverloadError("%v", limitErr)
 	}
 	return nil
 }

@@ -3,9 +3,9 @@ package submission
 import (
 	"testing"
 
+	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process/processtest"
@@ -28,7 +28,7 @@ func TestAdmissionRefusesOnlyANewChangeOfAFullQueue(t *testing.T) {
 	}
 	leader := &Submitter{driver: driver.New(processtest.New(t), schedulercore.Config{}, schedulercore.NewMachine(f.State), nil)}
 	requests := []*pb.ChangeRequest{pending, newAppend(1 << 40)}
-	require.True(t, catalog.HasErrorCode(leader.checkAdmission(caller, requests), catalog.Unavailable))
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(leader.checkAdmission(caller, requests)))
 	require.NoError(t, leader.checkAdmission(caller, requests[:1]), "a repetition")
 	require.NoError(t, leader.checkAdmission(pki.Identity{Role: pki.RoleAdmin, Name: "other"}, requests))
 }

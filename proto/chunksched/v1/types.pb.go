@@ -2409,6 +2409,43 @@ func (x *ChangePhase) GetSeconds() float64 {
 	return 0
 }
 
+// Overload is the detail of an `unavailable` from a working scheduler that is above a limit. Retry with a growing delay.
+type Overload struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overload) Reset() {
+	*x = Overload{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overload) ProtoMessage() {}
+
+func (x *Overload) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overload.ProtoReflect.Descriptor instead.
+func (*Overload) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{18}
+}
+
 // Conflict is the detail of a refusal that repeating the request cannot resolve.
 type Conflict struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2429,7 +2466,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[18]
+	mi := &file_chunksched_v1_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2478,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[18]
+	mi := &file_chunksched_v1_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2491,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Conflict) GetKind() ConflictKind {
@@ -2519,7 +2556,7 @@ type AcceptSchema struct {
 
 func (x *AcceptSchema) Reset() {
 	*x = AcceptSchema{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[19]
+	mi := &file_chunksched_v1_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2568,7 @@ func (x *AcceptSchema) String() string {
 func (*AcceptSchema) ProtoMessage() {}
 
 func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[19]
+	mi := &file_chunksched_v1_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2581,7 @@ func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptSchema.ProtoReflect.Descriptor instead.
 func (*AcceptSchema) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcceptSchema) GetVersion() uint64 {
@@ -2580,7 +2617,7 @@ type WorkerContact struct {
 
 func (x *WorkerContact) Reset() {
 	*x = WorkerContact{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[20]
+	mi := &file_chunksched_v1_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2629,7 @@ func (x *WorkerContact) String() string {
 func (*WorkerContact) ProtoMessage() {}
 
 func (x *WorkerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[20]
+	mi := &file_chunksched_v1_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2642,7 @@ func (x *WorkerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerContact.ProtoReflect.Descriptor instead.
 func (*WorkerContact) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WorkerContact) GetName() string {
@@ -2812,7 +2849,9 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\btimeline\x18z \x03(\v2\x1a.chunksched.v1.ChangePhaseR\btimeline\";\n" +
 	"\vChangePhase\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\xf3\x01\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\n" +
+	"\n" +
+	"\bOverload\"\xf3\x01\n" +
 	"\bConflict\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.chunksched.v1.ConflictKindR\x04kind\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12+\n" +
@@ -2905,7 +2944,7 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),       // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),       // 1: chunksched.v1.ObjectState
@@ -2934,17 +2973,18 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*ChangeRequest)(nil),  // 24: chunksched.v1.ChangeRequest
 	(*Change)(nil),         // 25: chunksched.v1.Change
 	(*ChangePhase)(nil),    // 26: chunksched.v1.ChangePhase
-	(*Conflict)(nil),       // 27: chunksched.v1.Conflict
-	(*AcceptSchema)(nil),   // 28: chunksched.v1.AcceptSchema
-	(*WorkerContact)(nil),  // 29: chunksched.v1.WorkerContact
-	nil,                    // 30: chunksched.v1.Settings.ValuesEntry
-	(*TableIndexes)(nil),   // 31: chunksched.v1.TableIndexes
+	(*Overload)(nil),       // 27: chunksched.v1.Overload
+	(*Conflict)(nil),       // 28: chunksched.v1.Conflict
+	(*AcceptSchema)(nil),   // 29: chunksched.v1.AcceptSchema
+	(*WorkerContact)(nil),  // 30: chunksched.v1.WorkerContact
+	nil,                    // 31: chunksched.v1.Settings.ValuesEntry
+	(*TableIndexes)(nil),   // 32: chunksched.v1.TableIndexes
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	30, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	31, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	12, // 2: chunksched.v1.Dataset.former_key_fields:type_name -> chunksched.v1.FormerKeyField
-	31, // 3: chunksched.v1.Dataset.indexes:type_name -> chunksched.v1.TableIndexes
+	32, // 3: chunksched.v1.Dataset.indexes:type_name -> chunksched.v1.TableIndexes
 	0,  // 4: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
 	18, // 5: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
 	15, // 6: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
@@ -2989,7 +3029,7 @@ func file_chunksched_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
