@@ -29,7 +29,8 @@ const (
 	problemSeparator = 0x1e
 	// endMarkerHeader requests and announces a last document with the status 200.
 	endMarkerHeader = "Chunksched-End-Marker"
-	// keepAliveHeader requests a document with the status 102, after a problemSeparator, whenever such an answer is silent for that many milliseconds.
+	// keepAliveHeader requests a document with the status 102, after a problemSeparator, whenever such an
+	// answer is silent for that many milliseconds.
 	keepAliveHeader = "Chunksched-Keep-Alive"
 	// progressHeader requests next_key in those documents.
 	progressHeader = "Chunksched-Progress"
@@ -81,7 +82,8 @@ type Query struct {
 	AllowUnknownFields bool
 	// Alternatives replace Where, and may have up to 100,000 values. A row is selected if it meets one of them.
 	Alternatives []Alternative
-	// Limit, if not zero, ends the answer after that many rows, and the other rows of the last one's key. It implies ReportProgress.
+	// Limit, if not zero, ends the answer after that many rows, and the other rows of the last one's key. It
+	// implies ReportProgress.
 	Limit int64
 	// ReportProgress makes Answer.NextKey available. The answer may then start before its first row.
 	ReportProgress bool
@@ -148,7 +150,8 @@ type Answer struct {
 }
 
 // NextKey returns a key below which all selected rows have been read, for a query with ReportProgress. To continue
-// after io.EOF, repeat the query from that key, with Snapshot. After ErrIncomplete, first drop the rows from that key on.
+// after io.EOF, repeat the query from that key, with Snapshot. After ErrIncomplete, first drop the rows
+// from that key on.
 func (a *Answer) NextKey() (key int64, isKnown bool) {
 	if a.nextKey == nil {
 		return 0, false
@@ -205,7 +208,10 @@ func (a *Answer) readDocument() error {
 	}
 	following, _ := io.ReadAll(decoder.Buffered()) // That is in memory.
 	if document.Status == http.StatusProcessing {
-		a.unread, a.nextKey = *bytes.NewBuffer(append(following, a.unread.Bytes()...)), cmp.Or(document.NextKey, a.nextKey)
+		a.unread, a.nextKey = *bytes.NewBuffer(append(following, a.unread.Bytes()...)), cmp.Or(
+			document.NextKey,
+			a.nextKey,
+		)
 		return nil
 	}
 	trailing, err := io.ReadAll(rest)

@@ -35,7 +35,10 @@ type headerTimer struct {
 // timeout, it asks for the format. A gateway that hangs does not answer that either.
 func (c *Client) startHeaderTimer(ctx context.Context, gatewayIndex int, query Query, timeout time.Duration, cancel func()) *headerTimer {
 	t := &headerTimer{timeout: timeout}
-	t.isScan.Store(query.Table != "" || len(query.Where) > 0 || len(query.Fields) > 0 || query.Alternatives != nil || query.explains)
+	t.isScan.Store(
+		query.Table != "" || len(query.Where) > 0 || len(query.Fields) > 0 || query.Alternatives != nil ||
+			query.explains,
+	)
 	if query.metadata != nil {
 		t.timeout += query.metadata.wait
 	} else if !t.isScan.Load() {

@@ -54,7 +54,13 @@ func (q *Query) extendChecksum(ctx context.Context, chunk *Chunk, start, end int
 	}
 	ctx, cancel := context.WithTimeout(ctx, minChecksumTimeout+computeReadDuration(minChecksumBytesPerSecond))
 	defer cancel()
-	path := workerapi.Request{Kind: workerapi.Checksum, Version: chunk.Version, From: start, To: end, Seed: seed}.GetPath()
+	path := workerapi.Request{
+		Kind:    workerapi.Checksum,
+		Version: chunk.Version,
+		From:    start,
+		To:      end,
+		Seed:    seed,
+	}.GetPath()
 	delay := minChecksumHedgeDelay + computeReadDuration(expectedChecksumBytesPerSecond)
 	checksum, err := hedge.Race(ctx, len(workers), delay, func(ctx context.Context, index int, startNext func()) (checksum uint32, err error) {
 		for retryDelay := minChecksumRetryDelay; ; retryDelay = min(2*retryDelay, maxChecksumRetryDelay) {

@@ -69,9 +69,20 @@ func (s *replicaStream) newAttempt(index int, worker *Worker) *attempt {
 	a := &attempt{worker: worker, index: index, isShort: s.isShort() && !wasTooSlow, onStalledPath: s.target.onStalledPath}
 	switch s.target.kind {
 	case kindBytes:
-		a.proof = workerapi.Request{Kind: workerapi.BytesProof, Version: s.chunk.Version, From: s.target.from + s.getResumeOffset(), To: s.target.to}
+		a.proof = workerapi.Request{
+			Kind:    workerapi.BytesProof,
+			Version: s.chunk.Version,
+			From:    s.target.from + s.getResumeOffset(),
+			To:      s.target.to,
+		}
 	case kindRows:
-		a.proof = workerapi.Request{Kind: workerapi.RowsProof, Version: s.chunk.Version, From: s.target.from, To: s.target.to, ResumeOffset: s.rowsResumeOffset}
+		a.proof = workerapi.Request{
+			Kind:         workerapi.RowsProof,
+			Version:      s.chunk.Version,
+			From:         s.target.from,
+			To:           s.target.to,
+			ResumeOffset: s.rowsResumeOffset,
+		}
 	case kindEngine:
 		s.buildEngineRequest(a)
 	}

@@ -103,14 +103,23 @@ func (b *scanBatch) runRequest() {
 		Method: http.MethodPost, URI: workerapi.Request{Kind: workerapi.Scan, Targets: targets}.GetPath(), Body: b.body,
 	}}
 	b.requestCount.Add(1)
-	group := &attemptGroup{pool: router.pool, router: router, rank: b.query.rank, connectTimeout: b.query.snapshot.Settings().AttemptTimeout()}
+	group := &attemptGroup{
+		pool:           router.pool,
+		router:         router,
+		rank:           b.query.rank,
+		connectTimeout: b.query.snapshot.Settings().AttemptTimeout(),
+	}
 	if !group.runAttempt(ctx, request) {
 		return
 	}
 	defer request.releaseConnection()
 	if request.cause == nil {
 		request.connection.AbortOnCancel(ctx)
-		if err := router.runWatched(request, abort, func() error { return b.readAnswers(request.connection) }); err != nil {
+		if err := router.runWatched(
+			request,
+			abort,
+			func() error { return b.readAnswers(request.connection) },
+		); err != nil {
 			request.setFailure(gatewaycore.Broken, err)
 		}
 	}
@@ -129,7 +138,8 @@ func (b *scanBatch) readAnswers(body io.Reader) error {
 		if err != nil {
 			return err
 		}
-		if position >= len(b.attempts) || b.attempts[position] == nil || size > b.attempts[position].scan.target.MaxSize {
+		if position >= len(b.attempts) || b.attempts[position] == nil ||
+			size > b.attempts[position].scan.target.MaxSize {
 			return fmt.Errorf("its answer of %d bytes for target %d is unexpected or too long", size, position)
 		}
 		answered := b.attempts[position]

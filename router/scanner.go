@@ -21,7 +21,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// ErrIndexDeclined is the scan.ErrNeedsPages of a chunk whose holders cannot answer from its index. That accuses none of them.
+// ErrIndexDeclined is the scan.ErrNeedsPages of a chunk whose holders cannot answer from its index. That
+// accuses none of them.
 var ErrIndexDeclined = fmt.Errorf("%w: the index was declined", scan.ErrNeedsPages)
 
 // IndexScanner lets the holders of chunks answer one filter from their indexes, and checks the
@@ -45,9 +46,19 @@ type IndexScanner struct {
 func (q *Query) NewIndexScanner(filter *indexscan.Query, chunkCount int) (*IndexScanner, error) {
 	body, err := proto.Marshal(filter.ToProto())
 	if err != nil || len(body) > workerapi.MaxScanBodySize {
-		return nil, fmt.Errorf("%w: workers accept only a filter of up to %d bytes, with names in UTF-8", scan.ErrNeedsPages, workerapi.MaxScanBodySize)
+		return nil, fmt.Errorf(
+			"%w: workers accept only a filter of up to %d bytes, with names in UTF-8",
+			scan.ErrNeedsPages,
+			workerapi.MaxScanBodySize,
+		)
 	}
-	return &IndexScanner{query: q, filter: filter, body: body, combinesRequests: chunkCount > 1, openBatches: map[batchKey]*scanBatch{}}, nil
+	return &IndexScanner{
+		query:            q,
+		filter:           filter,
+		body:             body,
+		combinesRequests: chunkCount > 1,
+		openBatches:      map[batchKey]*scanBatch{},
+	}, nil
 }
 
 // GetTraffic returns the requests that have been sent so far, and the bytes of their answers.
@@ -57,7 +68,11 @@ func (s *IndexScanner) GetTraffic() (requestCount, byteCount int64) {
 
 // ScanChunk is a scan.ScanIndexFunc for a chunk of the pinned snapshot. It tries every holder before it asks for the
 // pages, and never does so for overload, because pages would cost those holders more.
-func (s *IndexScanner) ScanChunk(ctx context.Context, chunk *Chunk, request scan.IndexRequest) (scan.IndexAnswer, error) {
+func (s *IndexScanner) ScanChunk(
+	ctx context.Context,
+	chunk *Chunk,
+	request scan.IndexRequest,
+) (scan.IndexAnswer, error) {
 	q := s.query
 	if err := q.checkChunk(chunk); err != nil {
 		return scan.IndexAnswer{}, err
@@ -68,9 +83,20 @@ func (s *IndexScanner) ScanChunk(ctx context.Context, chunk *Chunk, request scan
 	q.router.reads.countRead(chunk.Version)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &chunkScan{IndexScanner: s, ctx: ctx, chunk: chunk, results: make(chan *scanAttempt, 1), failures: map[string]failure{}, target: &pb.ScanTarget{
-		Version: chunk.Version, From: request.Keys.Start, To: request.Keys.End, MaxSize: request.MaxSize, IsPiece: request.IsPiece,
-	}}
+	c := &chunkScan{
+		IndexScanner: s,
+		ctx:          ctx,
+		chunk:        chunk,
+		results:      make(chan *scanAttempt, 1),
+		failures:     map[string]failure{},
+		target: &pb.ScanTarget{
+			Version: chunk.Version,
+			From:    request.Keys.Start,
+			To:      request.Keys.End,
+			MaxSize: request.MaxSize,
+			IsPiece: request.IsPiece,
+		},
+	}
 	readRequest := q.newReadRequest(chunk)
 	// Like that of an engine's query, the duration of a scan says little about the worker.
 	readRequest.Engine, readRequest.IsAnswerStarted = true, &q.isAnswerStarted
@@ -133,7 +159,13 @@ func (c *chunkScan) TryRestart() bool { return c.query.restart.trySettle(stateRe
 func (c *chunkScan) FailRead(err error) {
 	cause, details := scan.ErrNeedsPages, []string{}
 	for _, name := range slices.Sorted(maps.Keys(c.failures)) {
-		if details = append(details, "worker "+name+": "+c.failures[name].detail); errors.Is(c.failures[name].cause, ErrOverloaded) {
+		if details = append(
+			details,
+			"worker "+name+": "+c.failures[name].detail,
+		); errors.Is(
+			c.failures[name].cause,
+			ErrOverloaded,
+		) {
 			cause = ErrOverloaded
 		}
 	}
@@ -146,7 +178,12 @@ func (c *chunkScan) FailRead(err error) {
 		if c.hasDeclined && errors.Is(cause, scan.ErrNeedsPages) {
 			cause = ErrIndexDeclined
 		}
-		c.err = fmt.Errorf("%w: no holder has scanned version %d: %s", cause, c.chunk.Version, strings.Join(details, "; "))
+		c.err = fmt.Errorf(
+			"%w: no holder has scanned version %d: %s",
+			cause,
+			c.chunk.Version,
+			strings.Join(details, "; "),
+		)
 	}
 }
 
@@ -180,7 +217,8 @@ func (c *chunkScan) awaitAnswer() (scan.IndexAnswer, error) {
 	return scan.IndexAnswer{}, c.err
 }
 
-// acceptResult passes the outcome of an attempt to the state machine. Only an attempt that has won has an answer or an error.
+// acceptResult passes the outcome of an attempt to the state machine. Only an attempt that has won has an
+// answer or an error.
 func (c *chunkScan) acceptResult(finished *scanAttempt) (answer scan.IndexAnswer, hasWon bool, err error) {
 	router := c.query.router
 	defer finished.cancel()
@@ -232,7 +270,10 @@ func (c *chunkScan) checkAnswer(finished *scanAttempt) (answer scan.IndexAnswer,
 	case pb.ScanOutcome_SCAN_OUTCOME_ROWS, pb.ScanOutcome_SCAN_OUTCOME_PAGES, pb.ScanOutcome_SCAN_OUTCOME_TOO_LONG:
 		answer, err = c.filter.CheckAnswer(c.chunk.Root, c.chunk.Size, c.target, decoded)
 		if errors.Is(err, indexscan.ErrForged) || errors.Is(err, indexscan.ErrUnproven) {
-			if finished.outcome, finished.detail = gatewaycore.Missing, err.Error(); errors.Is(err, indexscan.ErrForged) {
+			if finished.outcome, finished.detail = gatewaycore.Missing, err.Error(); errors.Is(
+				err,
+				indexscan.ErrForged,
+			) {
 				finished.outcome = gatewaycore.InvalidProof
 			}
 		}

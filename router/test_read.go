@@ -70,16 +70,31 @@ func (r *Router) drawTestAttempt(test gatewaycore.TestRead) (a *attempt, checkBo
 }
 
 // drawTestRequest selects a random byte or, in every second read of JSON Lines, a random key. Clients' queries send the same requests.
-func drawTestRequest(test gatewaycore.TestRead) (request workerapi.Request, newVerifier func(body io.Reader) io.Reader) {
+func drawTestRequest(
+	test gatewaycore.TestRead,
+) (request workerapi.Request, newVerifier func(body io.Reader) io.Reader) {
 	chunk := test.Chunk
 	if chunk.Format == pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES && rand.IntN(2) == 0 {
 		key := chunk.Start + int64(rand.Uint64N(uint64(chunk.End-chunk.Start)))
-		return workerapi.Request{Kind: workerapi.RowsProof, Version: chunk.Version, From: key, To: key + 1}, func(body io.Reader) io.Reader {
-			return rows.NewVerifier(body, rows.Query{Root: chunk.Root, Size: chunk.Size, KeyField: test.KeyField, From: key, To: key + 1})
-		}
+		return workerapi.Request{
+				Kind:    workerapi.RowsProof,
+				Version: chunk.Version,
+				From:    key,
+				To:      key + 1,
+			}, func(body io.Reader) io.Reader {
+				return rows.NewVerifier(
+					body,
+					rows.Query{Root: chunk.Root, Size: chunk.Size, KeyField: test.KeyField, From: key, To: key + 1},
+				)
+			}
 	}
 	offset := rand.Int64N(chunk.Size)
-	return workerapi.Request{Kind: workerapi.BytesProof, Version: chunk.Version, From: offset, To: offset + 1}, func(body io.Reader) io.Reader {
-		return proof.NewVerifier(body, chunk.Root, chunk.Size, offset, offset+1)
-	}
+	return workerapi.Request{
+			Kind:    workerapi.BytesProof,
+			Version: chunk.Version,
+			From:    offset,
+			To:      offset + 1,
+		}, func(body io.Reader) io.Reader {
+			return proof.NewVerifier(body, chunk.Root, chunk.Size, offset, offset+1)
+		}
 }

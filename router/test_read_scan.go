@@ -33,7 +33,9 @@ func (r *Router) drawTestScan(test gatewaycore.TestRead) (a *attempt, checkBody 
 	}
 	condition := fields[rand.IntN(len(fields))]
 	// No table has this value, and it has the form of a hash.
-	condition.Values = []string{fmt.Sprintf("0x%016x%016x%016x%016x", rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64())}
+	condition.Values = []string{
+		fmt.Sprintf("0x%016x%016x%016x%016x", rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()),
+	}
 	keyField := format.Table{Name: declared.GetTable()}.GetKeyField(test.KeyField)
 	query := indexscan.NewQuery(declared.GetTable(), keyField, scan.Filter{Conditions: []scan.Condition{condition}})
 	body, err := proto.Marshal(query.ToProto())
@@ -42,22 +44,25 @@ func (r *Router) drawTestScan(test gatewaycore.TestRead) (a *attempt, checkBody 
 	}
 	target := &pb.ScanTarget{Version: chunk.Version, From: chunk.Start, To: chunk.End, MaxSize: maxCombinedAnswerSize}
 	path := workerapi.Request{Kind: workerapi.Scan, Targets: []*pb.ScanTarget{target}}.GetPath()
-	return &attempt{worker: test.Worker, request: httpcodec.Request{Method: http.MethodPost, URI: path, Body: body}}, func(body io.Reader) error {
-		encoded, err := io.ReadAll(io.LimitReader(body, workerapi.ScanAnswerHeaderSize+target.MaxSize))
-		answer := &pb.ScanAnswer{}
-		if err == nil {
-			err = proto.Unmarshal(encoded[min(workerapi.ScanAnswerHeaderSize, len(encoded)):], answer)
+	return &attempt{
+			worker:  test.Worker,
+			request: httpcodec.Request{Method: http.MethodPost, URI: path, Body: body},
+		}, func(body io.Reader) error {
+			encoded, err := io.ReadAll(io.LimitReader(body, workerapi.ScanAnswerHeaderSize+target.MaxSize))
+			answer := &pb.ScanAnswer{}
+			if err == nil {
+				err = proto.Unmarshal(encoded[min(workerapi.ScanAnswerHeaderSize, len(encoded)):], answer)
+			}
+			if err != nil {
+				return err
+			}
+			if answer.Outcome == pb.ScanOutcome_SCAN_OUTCOME_OVERLOADED {
+				return ErrOverloaded
+			}
+			checked, err := query.CheckAnswer(chunk.Root, chunk.Size, target, answer)
+			if checked.Plan != nil || errors.Is(err, scan.ErrNeedsPages) {
+				return nil
+			}
+			return ErrUnavailable
 		}
-		if err != nil {
-			return err
-		}
-		if answer.Outcome == pb.ScanOutcome_SCAN_OUTCOME_OVERLOADED {
-			return ErrOverloaded
-		}
-		checked, err := query.CheckAnswer(chunk.Root, chunk.Size, target, answer)
-		if checked.Plan != nil || errors.Is(err, scan.ErrNeedsPages) {
-			return nil
-		}
-		return ErrUnavailable
-	}
 }

@@ -40,10 +40,17 @@ func TestIdleRouterReportsOnlyTheWorkerThatFailsTestReads(t *testing.T) {
 func TestIdleRouterReportsOnlyTheWorkerThatFailsTestScans(t *testing.T) {
 	r := startRouter(t, map[string]string{"heartbeat_interval": "100ms", "repair_delay": "1s"}, router.Config{})
 	r.cluster.DeclareIndexes(&pb.TableIndexes{Table: "logs", Fields: []string{"address"}})
-	r.cluster.PutObject(0, 1<<40, format.Zip, r.cluster.PackIndexedTables(map[string]string{"logs.jsonl": `{"key":1,"address":"a"}`}))
-	r.setWorkerFaults(fakecluster.Fault{AlterScan: func(*pb.ScanRequest, func(*pb.ScanRequest) *pb.ScanAnswer) *pb.ScanAnswer {
-		return &pb.ScanAnswer{Outcome: pb.ScanOutcome_SCAN_OUTCOME_PAGES}
-	}})
+	r.cluster.PutObject(
+		0,
+		1<<40,
+		format.Zip,
+		r.cluster.PackIndexedTables(map[string]string{"logs.jsonl": `{"key":1,"address":"a"}`}),
+	)
+	r.setWorkerFaults(
+		fakecluster.Fault{AlterScan: func(*pb.ScanRequest, func(*pb.ScanRequest) *pb.ScanAnswer) *pb.ScanAnswer {
+			return &pb.ScanAnswer{Outcome: pb.ScanOutcome_SCAN_OUTCOME_PAGES}
+		}},
+	)
 	r.cluster.RequestsTestReads.Store(true)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		failures := r.cluster.LastReport.Load().GetFailedTestReads()

@@ -52,8 +52,18 @@ The command needs no cluster.`,
 }
 
 // writePatchFile takes the target from the last of inputPaths.
-func writePatchFile(command *cobra.Command, outputPath string, inputPaths []string, dataset *pb.Dataset) (*pb.ChunkSpec, error) {
-	inputs, err := openInputFiles(command.Context(), inputPaths, command.InOrStdin(), func() (*pb.Dataset, error) { return dataset, nil })
+func writePatchFile(
+	command *cobra.Command,
+	outputPath string,
+	inputPaths []string,
+	dataset *pb.Dataset,
+) (*pb.ChunkSpec, error) {
+	inputs, err := openInputFiles(
+		command.Context(),
+		inputPaths,
+		command.InOrStdin(),
+		func() (*pb.Dataset, error) { return dataset, nil },
+	)
 	if err != nil {
 		return nil, err
 	}

@@ -32,15 +32,32 @@ func newDatasetCreateCommand() *cobra.Command {
 		Example: "  chunksched dataset create blocks --replicas 3 --key-field height",
 		Args:    requireArguments("NAME"),
 	}
-	replicas := command.Flags().Uint32("replicas", 3, "replica floor: `N` confirmed copies before a chunk becomes visible")
-	keyField := command.Flags().String("key-field", rows.DefaultKeyField, "JSON `FIELD` or Parquet column that holds the key; FIELD,TABLE=FIELD gives a table another one")
+	replicas := command.Flags().Uint32(
+		"replicas",
+		3,
+		"replica floor: `N` confirmed copies before a chunk becomes visible",
+	)
+	keyField := command.Flags().String(
+		"key-field",
+		rows.DefaultKeyField,
+		"JSON `FIELD` or Parquet column that holds the key; FIELD,TABLE=FIELD gives a table another one",
+	)
 	indexes := addIndexFlag(command, indexUsage)
 	format := addDatasetFormatFlag(command)
 	return bindClientCommand(command, func(call invocation) error {
 		if *replicas == 0 {
 			return errZeroReplicas
 		}
-		dataset, err := call.client.CreateDataset(call.Context(), &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, KeyField: *keyField, Format: *format, Indexes: *indexes})
+		dataset, err := call.client.CreateDataset(
+			call.Context(),
+			&pb.Dataset{
+				Name:     call.arguments[0],
+				Replicas: *replicas,
+				KeyField: *keyField,
+				Format:   *format,
+				Indexes:  *indexes,
+			},
+		)
 		if err != nil {
 			return err
 		}
@@ -128,7 +145,13 @@ func printDataset(call invocation, dataset *pb.Dataset) error {
 		if indexes := indexFlag(dataset.Indexes); len(indexes) > 0 {
 			optionsText += ", indexes " + indexes.String()
 		}
-		output.addLine("dataset %s: replica floor %d, key field %q%s", dataset.Name, dataset.Replicas, dataset.KeyField, optionsText)
+		output.addLine(
+			"dataset %s: replica floor %d, key field %q%s",
+			dataset.Name,
+			dataset.Replicas,
+			dataset.KeyField,
+			optionsText,
+		)
 	})
 }
 

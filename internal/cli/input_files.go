@@ -24,7 +24,12 @@ type inputFiles struct {
 }
 
 // openInputFiles calls getDataset for the indexes of the first directory.
-func openInputFiles(ctx context.Context, paths []string, standardInput io.Reader, getDataset func() (*pb.Dataset, error)) (inputs inputFiles, err error) {
+func openInputFiles(
+	ctx context.Context,
+	paths []string,
+	standardInput io.Reader,
+	getDataset func() (*pb.Dataset, error),
+) (inputs inputFiles, err error) {
 	getDataset = sync.OnceValues(getDataset)
 	first := slices.Index(paths, standardInputPath)
 	if slices.Contains(paths[first+1:], standardInputPath) {
@@ -60,7 +65,12 @@ func (i inputFiles) containsFile(other os.FileInfo) bool {
 }
 
 // openSeekable opens a file. It first copies a pipe, or packs the tables of a directory, to a temporary file.
-func openSeekable(ctx context.Context, path string, standardInput io.Reader, getDataset func() (*pb.Dataset, error)) (*os.File, int64, error) {
+func openSeekable(
+	ctx context.Context,
+	path string,
+	standardInput io.Reader,
+	getDataset func() (*pb.Dataset, error),
+) (*os.File, int64, error) {
 	if path == standardInputPath {
 		return tempfile.CreateFrom(standardInput)
 	}

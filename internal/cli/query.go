@@ -45,10 +45,29 @@ snapshot, stale and rows, and with --limit also next_key.`,
 	addParsedFlag(command.Flags(), &query.Snapshot, parseID, "snapshot", "", "read exactly snapshot `N`, within the retention")
 	command.MarkFlagsMutuallyExclusive("snapshot", "min-snapshot")
 	command.Flags().StringVar(&query.Table, "table", "", "`NAME` of a table, for chunks in the format zip")
-	command.Flags().StringArrayVar(&query.Where, "where", nil, "select rows by `FIELD:VALUE[,VALUE...]`, where FIELD[N] is an element of a list; all of several conditions must hold")
-	command.Flags().BoolVar(&query.AllowUnknownFields, "allow-unknown-fields", false, "accept a field that no row of JSON Lines in the range has, to resume an answer")
-	command.Flags().Int64Var(&query.Limit, "limit", 0, "print only the first `N` rows, and the other rows of the last one's key")
-	explains := command.Flags().Bool("explain", false, "run the query, and print the chunks, bytes and round trips of each path instead of the rows")
+	command.Flags().StringArrayVar(
+		&query.Where,
+		"where",
+		nil,
+		"select rows by `FIELD:VALUE[,VALUE...]`, where FIELD[N] is an element of a list; all of several conditions must hold",
+	)
+	command.Flags().BoolVar(
+		&query.AllowUnknownFields,
+		"allow-unknown-fields",
+		false,
+		"accept a field that no row of JSON Lines in the range has, to resume an answer",
+	)
+	command.Flags().Int64Var(
+		&query.Limit,
+		"limit",
+		0,
+		"print only the first `N` rows, and the other rows of the last one's key",
+	)
+	explains := command.Flags().Bool(
+		"explain",
+		false,
+		"run the query, and print the chunks, bytes and round trips of each path instead of the rows",
+	)
 	fieldLists := command.Flags().StringArray("fields", nil, "print only the fields `NAME[,NAME...]`; repeatable")
 	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -103,10 +122,25 @@ func explainQuery(command *cobra.Command, gatewayClient *client.Client, query cl
 		return err
 	}
 	return printResult(command.OutOrStdout(), asJSON, explanation, func(output table) {
-		output.addLine("%s, %s, in snapshot %d", formatCount(int(explanation.RowCount), "row"), units.FormatSize(explanation.Size), explanation.Snapshot)
+		output.addLine(
+			"%s, %s, in snapshot %d",
+			formatCount(int(explanation.RowCount), "row"),
+			units.FormatSize(explanation.Size),
+			explanation.Snapshot,
+		)
 		output.addRow("PATH", "CHUNKS", "BYTES", "ROUND TRIPS")
-		output.addRow("index", explanation.Index.ChunkCount, units.FormatSize(explanation.Index.Size), explanation.Index.RequestCount)
-		output.addRow("pages", explanation.Pages.ChunkCount, units.FormatSize(explanation.Pages.Size), explanation.Pages.RequestCount)
+		output.addRow(
+			"index",
+			explanation.Index.ChunkCount,
+			units.FormatSize(explanation.Index.Size),
+			explanation.Index.RequestCount,
+		)
+		output.addRow(
+			"pages",
+			explanation.Pages.ChunkCount,
+			units.FormatSize(explanation.Pages.Size),
+			explanation.Pages.RequestCount,
+		)
 		for _, reason := range explanation.Reasons {
 			output.addLine("pages were read because %s", reason)
 		}

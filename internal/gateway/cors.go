@@ -26,8 +26,11 @@ func allowCrossOrigin(allowedOrigin string, methods []string, next http.Handler)
 			return
 		}
 		header.Set("Access-Control-Allow-Methods", listAllowedMethods(methods))
-		header.Set("Access-Control-Allow-Headers", "Accept, Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, If-Range, Range, "+
-			strings.Join([]string{endMarkerHeader, keepAliveHeader, progressHeader}, ", "))
+		header.Set(
+			"Access-Control-Allow-Headers",
+			"Accept, Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, If-Range, Range, "+
+				strings.Join([]string{endMarkerHeader, keepAliveHeader, progressHeader}, ", "),
+		)
 		header.Set("Access-Control-Max-Age", "86400")
 		writer.WriteHeader(http.StatusNoContent)
 	})

@@ -28,7 +28,14 @@ func formatLogs(start, end int64, isSelected func(address string) bool) string {
 	var text strings.Builder
 	for number := 2 * start; number < 2*end; number++ {
 		if address := fmt.Sprint("a", number%5); isSelected == nil || isSelected(address) {
-			fmt.Fprintf(&text, "{\"key\":%d,\"address\":%q,\"topics\":[\"t%d\"],\"amount\":%d}\n", number/2, address, number%3, number)
+			fmt.Fprintf(
+				&text,
+				"{\"key\":%d,\"address\":%q,\"topics\":[\"t%d\"],\"amount\":%d}\n",
+				number/2,
+				address,
+				number%3,
+				number,
+			)
 		}
 	}
 	return text.String()
@@ -43,7 +50,12 @@ func newIndexedCluster(t *testing.T, chunkCount int64) *fakecluster.Cluster {
 	cluster := fakecluster.New(t, nil)
 	cluster.DeclareIndexes(&pb.TableIndexes{Table: "logs", Fields: []string{"address", "topics[0]"}})
 	for start := int64(0); start < 10*chunkCount; start += 10 {
-		cluster.PutObject(start, start+10, format.Zip, cluster.PackIndexedTables(map[string]string{"logs.jsonl": formatLogs(start, start+10, nil)}))
+		cluster.PutObject(
+			start,
+			start+10,
+			format.Zip,
+			cluster.PackIndexedTables(map[string]string{"logs.jsonl": formatLogs(start, start+10, nil)}),
+		)
 	}
 	return cluster
 }
@@ -73,7 +85,11 @@ func TestIndexedFilterTakesOneRequestForManyChunks(t *testing.T) {
 
 	requireBody(t, g.get(addressQuery), http.StatusOK, formatAddressAnswer(0, 10*chunkCount))
 	explanation := g.explain(addressQuery)
-	assert.Equal(t, []int64{4 * chunkCount, chunkCount, 0}, []int64{explanation.RowCount, explanation.Index.ChunkCount, explanation.Pages.ChunkCount})
+	assert.Equal(
+		t,
+		[]int64{4 * chunkCount, chunkCount, 0},
+		[]int64{explanation.RowCount, explanation.Index.ChunkCount, explanation.Pages.ChunkCount},
+	)
 	assert.Less(t, explanation.Index.RequestCount, int64(chunkCount))
 	readCount, _ = countRequests(cluster)
 	assert.Zero(t, readCount)
@@ -96,7 +112,11 @@ func TestPagesAreReadWhereNoIndexApplies(t *testing.T) {
 		explanation = g.explain(datasetPath + "/rows?table=logs&where=" + where)
 		assert.Equal(t, []int64{0, 3}, []int64{explanation.Index.RequestCount, explanation.Pages.ChunkCount}, where)
 	}
-	assert.Contains(t, requireProblem(t, g.get(addressQuery+"&where=amount:x"), http.StatusBadRequest, "wrong_type"), "chunk [0, 10)")
+	assert.Contains(
+		t,
+		requireProblem(t, g.get(addressQuery+"&where=amount:x"), http.StatusBadRequest, "wrong_type"),
+		"chunk [0, 10)",
+	)
 }
 
 type scanAlteration = func(*pb.ScanRequest, func(*pb.ScanRequest) *pb.ScanAnswer) *pb.ScanAnswer
@@ -138,11 +158,24 @@ func TestQuerySucceedsDespiteAWorkerThatScansWrongly(t *testing.T) {
 		fakecluster.Fault
 		isAccused bool
 	}{
-		"hides":              {fakecluster.Fault{AlterScan: alterRows(t, func(rows []index.Row) []index.Row { return rows[1:] })}, true},
-		"adds":               {fakecluster.Fault{AlterScan: alterRows(t, func(rows []index.Row) []index.Row { return append(rows, rows[0]) })}, true},
-		"alters":             {fakecluster.Fault{AlterScan: alterRows(t, func(rows []index.Row) []index.Row { rows[1].JSON[len(rows[1].JSON)-2] ^= 1; return rows })}, true},
-		"reorders":           {fakecluster.Fault{AlterScan: alterRows(t, func(rows []index.Row) []index.Row { slices.Reverse(rows); return rows })}, true},
-		"repeats":            {fakecluster.Fault{AlterScan: alterRows(t, func(rows []index.Row) []index.Row { rows[1] = rows[0]; return rows })}, true},
+		"hides": {fakecluster.Fault{AlterScan: alterRows(t, func(rows []index.Row) []index.Row {
+			return rows[1:]
+		})}, true},
+		"adds": {fakecluster.Fault{AlterScan: alterRows(t, func(rows []index.Row) []index.Row {
+			return append(rows, rows[0])
+		})}, true},
+		"alters": {fakecluster.Fault{AlterScan: alterRows(t, func(rows []index.Row) []index.Row {
+			rows[1].JSON[len(rows[1].JSON)-2] ^= 1
+			return rows
+		})}, true},
+		"reorders": {fakecluster.Fault{AlterScan: alterRows(t, func(rows []index.Row) []index.Row {
+			slices.Reverse(rows)
+			return rows
+		})}, true},
+		"repeats": {fakecluster.Fault{AlterScan: alterRows(t, func(rows []index.Row) []index.Row {
+			rows[1] = rows[0]
+			return rows
+		})}, true},
 		"claims absence":     {Fault: fakecluster.Fault{AlterScan: answerForValue("absent")}},
 		"answers for others": {Fault: fakecluster.Fault{AlterScan: answerForValue("a4")}},
 		"claims no index":    {Fault: fakecluster.Fault{AlterScan: answerWithOutcome(pb.ScanOutcome_SCAN_OUTCOME_PAGES)}},

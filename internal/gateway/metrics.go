@@ -35,10 +35,12 @@ func newMetrics(registry prometheus.Registerer, queryCount, followerCount *atomi
 			Name: "chunksched_gateway_abandoned_requests_total", Help: "API requests whose client left before the first byte, without those that wait for a change.",
 		}),
 		indexScans: factory.NewCounter(prometheus.CounterOpts{
-			Name: "chunksched_gateway_index_scans_total", Help: "Verified answers that workers have computed from an index.",
+			Name: "chunksched_gateway_index_scans_total",
+			Help: "Verified answers that workers have computed from an index.",
 		}),
 		ignoredIndexes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "chunksched_gateway_ignored_indexes_total", Help: "Scans that read pages because the holders declined the index.",
+			Name: "chunksched_gateway_ignored_indexes_total",
+			Help: "Scans that read pages because the holders declined the index.",
 		}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "chunksched_gateway_request_duration_seconds", Help: "Time until the last byte of an API request.",

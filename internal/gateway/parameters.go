@@ -57,7 +57,12 @@ func (e *exchange) parseParameters(accepted []string) (err error) {
 }
 
 func newUnknownParameterProblem(name string, accepted []string) error {
-	return newProblem(codeInvalidParameter, "unknown parameter %.200q: expected %s", name, strings.Join(slices.Concat(accepted, commonParameters), ", "))
+	return newProblem(
+		codeInvalidParameter,
+		"unknown parameter %.200q: expected %s",
+		name,
+		strings.Join(slices.Concat(accepted, commonParameters), ", "),
+	)
 }
 
 func (e *exchange) parseCommonParameters() (err error) {

@@ -17,7 +17,8 @@ var rowsContentType = []string{"application/x-ndjson"}
 // endMarker shows that an answer is complete, even through a proxy that ends an aborted one normally.
 var endMarker = []byte(problemSeparator + `{"status":200}`)
 
-// progressHeader requests an end marker in any case, and next_key in the markers. Clients of earlier releases accept no further member.
+// progressHeader requests an end marker in any case, and next_key in the markers. Clients of earlier
+// releases accept no further member.
 const progressHeader = "Chunksched-Progress"
 
 // rowsQuery is a request for rows.
@@ -84,7 +85,10 @@ func (q *rowsQuery) streamRows(dataset *router.Dataset, keys keyRange) error {
 	e := q.exchange
 	// A restart can follow a report of progress.
 	if e.headerSent {
-		return newProblem(codeChunkUnavailable, "no replica serves a replaced chunk of the snapshot that the answer has named")
+		return newProblem(
+			codeChunkUnavailable,
+			"no replica serves a replaced chunk of the snapshot that the answer has named",
+		)
 	}
 	if q.needsScan() {
 		return q.scanRows(dataset, keys)

@@ -103,7 +103,12 @@ func parseFieldList(list []byte) (fields []string, err error) {
 	var quoted []string
 	err = visitElements(list, func(name []byte) error {
 		if quoted = append(quoted, string(name)); name[0] != '"' || len(quoted) > scan.MaxValueCount {
-			return newProblem(codeInvalidParameter, "fields has %.60s: expected up to %d names", name, scan.MaxValueCount)
+			return newProblem(
+				codeInvalidParameter,
+				"fields has %.60s: expected up to %d names",
+				name,
+				scan.MaxValueCount,
+			)
 		}
 		return nil
 	})
@@ -133,7 +138,11 @@ func parseAlternatives(list []byte) ([]scan.Condition, error) {
 			}
 		})
 		if !isObject {
-			return newProblem(codeInvalidParameter, `where has %.60s: expected objects such as {"address": ["0x1f98"]}`, object)
+			return newProblem(
+				codeInvalidParameter,
+				`where has %.60s: expected objects such as {"address": ["0x1f98"]}`,
+				object,
+			)
 		}
 		if len(filter.Conditions) > formerCount {
 			alternativeCount++
@@ -158,7 +167,12 @@ func parseCondition(field string, operands []byte, maxValueCount int) (scan.Cond
 		return condition, err
 	}
 	newProblemAt := func(value []byte) error {
-		return newProblem(codeInvalidParameter, `field %.80q of where has %.60s: expected a list of values, or {"gte": A, "lt": B} with one or both`, field, value)
+		return newProblem(
+			codeInvalidParameter,
+			`field %.80q of where has %.60s: expected a list of values, or {"gte": A, "lt": B} with one or both`,
+			field,
+			value,
+		)
 	}
 	if operands[0] != '{' {
 		return condition, visitElements(operands, func(value []byte) error {

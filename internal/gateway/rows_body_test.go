@@ -17,8 +17,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
 )
 
-func (g *testGateway) postRows(body string, headers ...string) answer {
-	return g.send(http.MethodPost, datasetPath+"/rows", strings.NewReader(body), headers...)
+func (g *testGateway) postRows(body string) answer {
+	return g.send(http.MethodPost, datasetPath+"/rows", strings.NewReader(body))
 }
 
 func formatAmounts(amounts ...int) (rows []byte) {
@@ -40,7 +40,12 @@ func TestBodySelectsAlternativesRangesAndElements(t *testing.T) {
 		`"where": [{"address": []}, {}], "from": 19`:                              {38, 39},
 		`"where": [{"topics[1]": [null]}], "limit": 3`:                            {0, 1, 2, 3},
 	} {
-		requireBody(t, g.postRows("\ufeff{\"table\": \"logs\", \"fields\": [\"amount\"], "+members+"}\r\n"), http.StatusOK, formatAmounts(amounts...))
+		requireBody(
+			t,
+			g.postRows("\ufeff{\"table\": \"logs\", \"fields\": [\"amount\"], "+members+"}\r\n"),
+			http.StatusOK,
+			formatAmounts(amounts...),
+		)
 	}
 
 	values := make([]string, 100_000)
@@ -51,7 +56,11 @@ func TestBodySelectsAlternativesRangesAndElements(t *testing.T) {
 	formatBody := func() string { return `{"table": "logs", "where": [{"address": [` + strings.Join(values, ",") + `]}]}` }
 	requireBody(t, g.postRows(formatBody()), http.StatusOK, formatAddressAnswer(0, 20))
 	values = append(values, "1")
-	assert.Contains(t, requireProblem(t, g.postRows(formatBody()), http.StatusBadRequest, "invalid_parameter"), "limit of 100000 values")
+	assert.Contains(
+		t,
+		requireProblem(t, g.postRows(formatBody()), http.StatusBadRequest, "invalid_parameter"),
+		"limit of 100000 values",
+	)
 }
 
 func TestInvalidBodyIsRefusedWithItsCause(t *testing.T) {
@@ -80,7 +89,11 @@ func TestInvalidBodyIsRefusedWithItsCause(t *testing.T) {
 	for _, body := range []string{"", "[]", `{"from": 1`, "{\"table\": \"\xff\"}", `{"where": ` + strings.Repeat("[", 1<<20)} {
 		requireProblem(t, g.postRows(body), http.StatusBadRequest, "invalid_body")
 	}
-	request := fmt.Sprintf("POST %s/rows HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\n", datasetPath, 8<<20+1)
+	request := fmt.Sprintf(
+		"POST %s/rows HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\n",
+		datasetPath,
+		8<<20+1,
+	)
 	refusal := make([]byte, len("HTTP/1.1 413"))
 	_, err := io.ReadFull(g.sendRaw(request), refusal)
 	require.NoError(t, err)
@@ -112,12 +125,22 @@ func TestPagesOfALimitAddUpToTheAnswer(t *testing.T) {
 			nextKey, isKnown := answer.NextKey()
 			require.True(t, isKnown && nextKey > query.From)
 			rowCount := int64(strings.Count(string(page), "\n"))
-			require.True(t, rowCount <= query.Limit+1 && (rowCount >= query.Limit || nextKey == query.To), "%d rows", rowCount)
+			require.True(
+				t,
+				rowCount <= query.Limit+1 && (rowCount >= query.Limit || nextKey == query.To),
+				"%d rows",
+				rowCount,
+			)
 			actual, query.From, query.Snapshot = append(actual, page...), nextKey, answer.Snapshot
 		}
 		assert.Equal(t, string(expected), string(actual))
 	}
-	requireBody(t, g.get(datasetPath+"/rows?table=logs&where=address:none", "Chunksched-Progress", "true"), http.StatusOK, []byte("\x1e"+`{"status":200,"next_key":50}`))
+	requireBody(
+		t,
+		g.get(datasetPath+"/rows?table=logs&where=address:none", "Chunksched-Progress", "true"),
+		http.StatusOK,
+		[]byte("\x1e"+`{"status":200,"next_key":50}`),
+	)
 }
 
 func TestScanReportsItsProgressBeforeItsFirstRow(t *testing.T) {
@@ -131,7 +154,11 @@ func TestScanReportsItsProgressBeforeItsFirstRow(t *testing.T) {
 		}
 		return fakecluster.Fault{}
 	})
-	request, err := http.NewRequest(http.MethodGet, g.url+datasetPath+"/rows?table=logs&where=amount:45&fields=amount", nil)
+	request, err := http.NewRequest(
+		http.MethodGet,
+		g.url+datasetPath+"/rows?table=logs&where=amount:45&fields=amount",
+		nil,
+	)
 	require.NoError(t, err)
 	request.Header.Set("Chunksched-Progress", "true")
 	request.Header.Set("Chunksched-Keep-Alive", "100")
@@ -145,5 +172,9 @@ func TestScanReportsItsProgressBeforeItsFirstRow(t *testing.T) {
 		body = append(body, buffer[:count]...)
 		isReported.Store(strings.Contains(string(body), `"next_key":20}`))
 	}
-	assert.Regexp(t, "^(\x1e[^}]*})*\x1e"+`{"status":102,"next_key":20}`+"(\x1e[^}]*})*"+`{"amount":45}`+"\n(\x1e[^}]*})*\x1e"+`{"status":200,"next_key":30}$`, string(body))
+	assert.Regexp(
+		t,
+		"^(\x1e[^}]*})*\x1e"+`{"status":102,"next_key":20}`+"(\x1e[^}]*})*"+`{"amount":45}`+"\n(\x1e[^}]*})*\x1e"+`{"status":200,"next_key":30}$`,
+		string(body),
+	)
 }

@@ -58,7 +58,8 @@ func (e *exchange) checkScanFormat(chunk *router.Chunk) error {
 
 func (q *rowsQuery) scanRows(dataset *router.Dataset, keys keyRange) error {
 	e := q.exchange
-	filterSize := scan.EstimateFilterMemory(slices.Concat(e.parameters[whereParameter], e.parameters[fieldsParameter])...) + q.body.estimateMemory()
+	filterSize := scan.EstimateFilterMemory(
+		slices.Concat(e.parameters[whereParameter], e.parameters[fieldsParameter])...) + q.body.estimateMemory()
 	queuedAt := time.Now()
 	if err := e.reserveQueuedBuffer(filterSize); err != nil {
 		return err
@@ -103,16 +104,25 @@ func (q *rowsQuery) scanRows(dataset *router.Dataset, keys keyRange) error {
 			Processors: e.server.scanProcessors, Budget: &e.server.memory, MaxCPUTime: e.server.config.MaxScanTime, Client: netip.Addr(e.client).String(),
 			RequiredScopes: listScopes(e.server.shares.scans, e.client), ReadAheadScopes: listScopes(e.server.shares.scanReadAhead, e.client),
 		},
-		Filter: filter, From: keys.Start, To: keys.End, KeyField: keyField, QueuedTime: time.Since(queuedAt), Limit: q.limit,
+		Filter:     filter,
+		From:       keys.Start,
+		To:         keys.End,
+		KeyField:   keyField,
+		QueuedTime: time.Since(queuedAt),
+		Limit:      q.limit,
 		Chunks: func(yield func(scan.Chunk) bool) {
 			for chunk := range e.listChunks(dataset, keys) {
-				input := scan.Chunk{Start: chunk.Start, End: chunk.End, Open: func(ctx context.Context) (scan.Source, error) {
-					source, err := e.openScanSource(ctx, chunk)
-					if err == nil {
-						source = q.explanation.countReads(chunk, source)
-					}
-					return source, err
-				}}
+				input := scan.Chunk{
+					Start: chunk.Start,
+					End:   chunk.End,
+					Open: func(ctx context.Context) (scan.Source, error) {
+						source, err := e.openScanSource(ctx, chunk)
+						if err == nil {
+							source = q.explanation.countReads(chunk, source)
+						}
+						return source, err
+					},
+				}
 				if scanner != nil {
 					input.ScanIndex = q.bindIndexScan(scanner, chunk)
 				}

@@ -87,7 +87,10 @@ func (s *server) buildHandler(monitoring httpserver.Monitoring) http.Handler {
 	var patterns []string
 	methodsByPattern := map[string][]string{}
 	for _, route := range listEndpoints() {
-		mux.Handle(route.method+" "+route.pattern, allowCrossOrigin(s.config.CORSOrigin, nil, s.newEndpointHandler(route)))
+		mux.Handle(
+			route.method+" "+route.pattern,
+			allowCrossOrigin(s.config.CORSOrigin, nil, s.newEndpointHandler(route)),
+		)
 		if methodsByPattern[route.pattern] == nil {
 			patterns = append(patterns, route.pattern)
 		}

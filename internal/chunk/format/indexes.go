@@ -44,7 +44,9 @@ func (d *zipDirectory) openIndex(chunk *io.SectionReader, tableName string) (*In
 	}
 	number := d.findTable(tableName)
 	opened, table := &IndexedTable{chunk: chunk, member: d.tableMembers[number]}, d.tables[number]
-	if opened.Index, err = index.NewReader(io.NewSectionReader(chunk, offset, int64(member.CompressedSize64))); err == nil {
+	if opened.Index, err = index.NewReader(
+		io.NewSectionReader(chunk, offset, int64(member.CompressedSize64)),
+	); err == nil {
 		err = opened.Index.CheckTable(table.Size, table.Checksum, table.Format == Parquet)
 	}
 	if err != nil {
@@ -74,7 +76,11 @@ func checkIndexes(chunk *io.SectionReader) error {
 	for _, name := range slices.Sorted(maps.Keys(contents.indexMembers)) {
 		// Each header has the limit of a directory.
 		reader.byteCount.Store(-index.MaxHeaderSize)
-		if _, err := contents.openIndex(io.NewSectionReader(reader, 0, chunk.Size()), name); err != nil && !errors.Is(err, index.ErrUnknownVersion) {
+		if _, err := contents.openIndex(
+			io.NewSectionReader(reader, 0, chunk.Size()),
+			name,
+		); err != nil &&
+			!errors.Is(err, index.ErrUnknownVersion) {
 			return reader.classifyError(fmt.Errorf("%w; pack the directory of the tables again", err))
 		}
 	}

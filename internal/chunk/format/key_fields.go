@@ -7,7 +7,8 @@ import (
 
 // The key field of a dataset of tables may be FIELD,TABLE=FIELD,...: that of most tables, and the exceptions.
 
-// splitKeyFields returns no exceptions unless every item after the first is one. Any other text is the name of one field.
+// splitKeyFields returns no exceptions unless every item after the first is one. Any other text is the name of one
+// field.
 func splitKeyFields(keyField string) (common string, exceptions [][2]string) {
 	common, rest, _ := strings.Cut(keyField, ",")
 	for item := range strings.SplitSeq(rest, ",") {
@@ -42,7 +43,10 @@ func CheckKeyField(keyField string) (needsTables bool, _ error) {
 		isValid, tables[exception[0]] = isValid && !tables[exception[0]], true
 	}
 	if !isValid {
-		return false, fmt.Errorf("invalid key field %.200q: expected FIELD, or FIELD,TABLE=FIELD,... with each table once", keyField)
+		return false, fmt.Errorf(
+			"invalid key field %.200q: expected FIELD, or FIELD,TABLE=FIELD,... with each table once",
+			keyField,
+		)
 	}
 	return exceptions != nil, nil
 }
@@ -50,7 +54,10 @@ func CheckKeyField(keyField string) (needsTables bool, _ error) {
 // CheckTableName refuses a name that no table of a ZIP chunk can have.
 func CheckTableName(name string) error {
 	if !tableNamePattern.MatchString(name) {
-		return fmt.Errorf("invalid table %.80q: expected 1 to 64 letters, digits and \"_.-\", without a file extension", name)
+		return fmt.Errorf(
+			"invalid table %.80q: expected 1 to 64 letters, digits and \"_.-\", without a file extension",
+			name,
+		)
 	}
 	return nil
 }

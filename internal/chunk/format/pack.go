@@ -121,7 +121,10 @@ func packTables(output io.Writer, directory fs.FS, buildIndexes func([]Table) ([
 
 func createMember(archive *zip.Writer, name string) (io.Writer, error) {
 	return archive.CreateHeader(&zip.FileHeader{
-		Name: name, Method: zip.Store, Extra: []byte(tablesSignature), Modified: time.Date(1980, time.January, 1, 0, 0, 0, 0, time.UTC),
+		Name:     name,
+		Method:   zip.Store,
+		Extra:    []byte(tablesSignature),
+		Modified: time.Date(1980, time.January, 1, 0, 0, 0, 0, time.UTC),
 	})
 }
 
@@ -155,7 +158,12 @@ func packTable(archive *zip.Writer, table *Table, directory fs.FS, fileName stri
 		return err
 	}
 	var checksum RunningChecksum
-	if _, err = io.CopyBuffer(io.MultiWriter(member, &checksum), content, make([]byte, packBufferSize)); err == nil && content.N == 0 {
+	if _, err = io.CopyBuffer(
+		io.MultiWriter(member, &checksum),
+		content,
+		make([]byte, packBufferSize),
+	); err == nil &&
+		content.N == 0 {
 		return fmt.Errorf("it reaches the limit of an upload, %d bytes", int64(maxPackedTableSize))
 	}
 	table.Size, table.Checksum = checksum.Size, checksum.Value

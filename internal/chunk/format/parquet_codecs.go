@@ -29,7 +29,11 @@ var zstdDecoders = sync.Pool{New: func() any {
 
 // zstdStreams are like zstdDecoders. A stream allocates the window that its data demands.
 var zstdStreams = sync.Pool{New: func() any {
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(8<<20)) // The options are valid.
+	decoder, _ := zstd.NewReader(
+		nil,
+		zstd.WithDecoderConcurrency(1),
+		zstd.WithDecoderMaxWindow(8<<20),
+	) // The options are valid.
 	return decoder
 }}
 

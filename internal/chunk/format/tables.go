@@ -179,13 +179,22 @@ func readDirectory(file io.ReaderAt, size int64) (*zipDirectory, error) {
 	remainingSize := uint64(size)
 	for _, member := range archive.File {
 		// An index follows its table.
-		if name, isIndex := strings.CutSuffix(member.Name, indexExtension); isIndex && d.findTable(name) >= 0 && d.indexMembers[name] == nil {
+		if name, isIndex := strings.CutSuffix(
+			member.Name,
+			indexExtension,
+		); isIndex && d.findTable(name) >= 0 &&
+			d.indexMembers[name] == nil {
 			d.indexMembers[name] = member
 		} else if d.tables, err = addTable(d.tables, member.Name); err != nil {
 			return nil, err
 		} else {
 			table := &d.tables[len(d.tables)-1]
-			table.Size, table.Checksum, d.tableMembers = int64(member.CompressedSize64), member.CRC32, append(d.tableMembers, member)
+			table.Size, table.Checksum, d.tableMembers = int64(
+				member.CompressedSize64,
+			), member.CRC32, append(
+				d.tableMembers,
+				member,
+			)
 		}
 		if member.Method != zip.Store || member.Flags&zipEncryptionFlag != 0 || member.CompressedSize64 != member.UncompressedSize64 {
 			return nil, fmt.Errorf("file %q is compressed or encrypted: publish the directory of the tables instead", member.Name)

@@ -44,12 +44,22 @@ type entryCodec struct {
 }
 
 func (c entryCodec) listWidths() [5]uint32 {
-	return [...]uint32{hashSize, c.layout.GetKeyWidth(), c.layout.GetSpanWidth(), c.layout.GetCountWidth(), c.layout.GetSizeWidth()}
+	return [...]uint32{
+		hashSize,
+		c.layout.GetKeyWidth(),
+		c.layout.GetSpanWidth(),
+		c.layout.GetCountWidth(),
+		c.layout.GetSizeWidth(),
+	}
 }
 
 func (c entryCodec) listIntegers(entry *Entry) [5]uint64 {
 	return [...]uint64{
-		entry.Hash, uint64(entry.FirstKey - c.baseKey), uint64(entry.LastKey - entry.FirstKey), uint64(entry.RowCount), uint64(entry.Size),
+		entry.Hash,
+		uint64(entry.FirstKey - c.baseKey),
+		uint64(entry.LastKey - entry.FirstKey),
+		uint64(entry.RowCount),
+		uint64(entry.Size),
 	}
 }
 
@@ -64,7 +74,8 @@ func (c entryCodec) getEntrySize() int64 {
 // widenLayout makes room for the integers of entry.
 func (c entryCodec) widenLayout(entry *Entry) {
 	integers := c.listIntegers(entry)
-	for number, width := range []*uint32{&c.layout.KeyWidth, &c.layout.SpanWidth, &c.layout.CountWidth, &c.layout.SizeWidth} {
+	widths := []*uint32{&c.layout.KeyWidth, &c.layout.SpanWidth, &c.layout.CountWidth, &c.layout.SizeWidth}
+	for number, width := range widths {
 		*width = max(*width, uint32(bits.Len64(integers[number+1])+7)/8)
 	}
 }

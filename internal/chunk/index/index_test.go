@@ -24,10 +24,18 @@ var allKeys = index.KeySpan{Start: math.MinInt64, End: math.MaxInt64}
 func buildMember(t testing.TB, rows []index.Row, values []string) []byte {
 	var table index.Table
 	for number, row := range rows {
-		table.Rows = append(table.Rows, index.RowSummary{Key: row.Key, Size: int64(len(row.JSON)), Hash: sha256.Sum256(row.JSON)})
+		table.Rows = append(
+			table.Rows,
+			index.RowSummary{Key: row.Key, Size: int64(len(row.JSON)), Hash: sha256.Sum256(row.JSON)},
+		)
 		table.ValueHashes = append(table.ValueHashes, index.HashValue([]byte(values[number])))
 	}
-	header := &pb.IndexHeader{TableSize: 99, TableChecksum: 0xabcdef01, KeyField: "key", Indexes: []*pb.FieldIndex{{Path: []string{"a"}}}}
+	header := &pb.IndexHeader{
+		TableSize:     99,
+		TableChecksum: 0xabcdef01,
+		KeyField:      "key",
+		Indexes:       []*pb.FieldIndex{{Path: []string{"a"}}},
+	}
 	member, err := index.Build(header, table)
 	require.NoError(t, err)
 	return member
@@ -38,7 +46,12 @@ func openMember(member []byte) (*index.Reader, error) {
 }
 
 func buildSmallMember(t testing.TB) []byte {
-	rows := []index.Row{{Key: -3, JSON: []byte(`{"a":"x"}`)}, {Key: 40, JSON: []byte(`{"a":7}`)}, {Key: 40, JSON: []byte(`{"a":"x","b":1}`)}, {Key: 41, JSON: []byte(`{}`)}}
+	rows := []index.Row{
+		{Key: -3, JSON: []byte(`{"a":"x"}`)},
+		{Key: 40, JSON: []byte(`{"a":7}`)},
+		{Key: 40, JSON: []byte(`{"a":"x","b":1}`)},
+		{Key: 41, JSON: []byte(`{}`)},
+	}
 	return buildMember(t, rows, []string{`"x"`, `7`, `"x"`, ``})
 }
 
@@ -48,7 +61,12 @@ func TestEncodingIsFrozen(t *testing.T) {
 		"3378eff223f152b000107921af491f53c2d22086c91fdf647eb4aef4aaafd2a1f14ef9f287d3b5c80c0968304002b0218cc7788ec1bf5eea4"+
 		"c66f5ef27dc6506cd3c0021123ffd68ccefed36f000000000000000000012b", hex.EncodeToString(buildSmallMember(t)))
 	assert.Equal(t, "05020278790201017a", hex.EncodeToString(index.AppendRow(
-		index.AppendRow(nil, index.Row{Key: -3, Ordinal: 2, JSON: []byte("xy")}), index.Row{Key: 1, Ordinal: 1, JSON: []byte("z")})))
+		index.AppendRow(
+			nil,
+			index.Row{Key: -3, Ordinal: 2, JSON: []byte("xy")},
+		),
+		index.Row{Key: 1, Ordinal: 1, JSON: []byte("z")},
+	)))
 	for expected, values := range map[uint64][]string{
 		// These are the first 48 bits of the published XXH64 of "" and "a".
 		0xef46db3751d8:                   {`""`, `0`, `-0.0e5`},
@@ -65,10 +83,16 @@ func TestEncodingIsFrozen(t *testing.T) {
 
 func TestDigestIsThatOfKeysOrdinalsAndRowHashes(t *testing.T) {
 	rowHash := sha256.Sum256([]byte("{}"))
-	sum := sha256.Sum256(slices.Concat([]byte("\xff\xff\xff\xff\xff\xff\xff\xfe\x00\x00\x00\x00\x00\x00\x00\x03"), rowHash[:]))
+	sum := sha256.Sum256(
+		slices.Concat([]byte("\xff\xff\xff\xff\xff\xff\xff\xfe\x00\x00\x00\x00\x00\x00\x00\x03"), rowHash[:]),
+	)
 	entry := index.Entry{Digest: index.Digest(sum[:])}
 	require.NoError(t, entry.CheckRows([]index.Row{{Key: -2, Ordinal: 3, JSON: []byte("{}")}}))
-	for _, other := range []index.Row{{Key: -1, Ordinal: 3, JSON: []byte("{}")}, {Key: -2, Ordinal: 2, JSON: []byte("{}")}, {Key: -2, Ordinal: 3, JSON: []byte("{ }")}} {
+	for _, other := range []index.Row{
+		{Key: -1, Ordinal: 3, JSON: []byte("{}")},
+		{Key: -2, Ordinal: 2, JSON: []byte("{}")},
+		{Key: -2, Ordinal: 3, JSON: []byte("{ }")},
+	} {
 		assert.ErrorIs(t, entry.CheckRows([]index.Row{other}), index.ErrWrongRows)
 	}
 }
@@ -110,11 +134,24 @@ func TestEntriesAndHintsCoverTheRowsOfEachValue(t *testing.T) {
 			entryRows := remaining[first:][:entry.RowCount]
 			require.NoError(t, entry.CheckRows(entryRows))
 			for _, row := range entryRows {
-				require.True(t, slices.ContainsFunc(hints, func(hint index.KeySpan) bool { return row.Key >= hint.Start && row.Key < hint.End }))
+				require.True(
+					t,
+					slices.ContainsFunc(
+						hints,
+						func(hint index.KeySpan) bool { return row.Key >= hint.Start && row.Key < hint.End },
+					),
+				)
 			}
 			remaining = slices.DeleteFunc(remaining, isInside)
 		}
-		require.False(t, slices.ContainsFunc(remaining, func(row index.Row) bool { return row.Key >= keys.Start && row.Key < keys.End }), value)
+		require.False(
+			t,
+			slices.ContainsFunc(
+				remaining,
+				func(row index.Row) bool { return row.Key >= keys.Start && row.Key < keys.End },
+			),
+			value,
+		)
 		// No other position can hide an entry.
 		for _, wrong := range []int64{positions[0] - 1, positions[0] + 1, -1, math.MaxInt64} {
 			_, err := section.ListEntries(hash, keys, wrong)

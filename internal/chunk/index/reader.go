@@ -40,14 +40,23 @@ func NewReader(member *io.SectionReader) (*Reader, error) {
 	if err := readBytes(member, prefix[:], 0); err != nil {
 		return nil, err
 	}
-	version, headerSize := binary.BigEndian.Uint32(prefix[len(memberMagic):]), binary.BigEndian.Uint32(prefix[prefixSize-4:])
+	version, headerSize := binary.BigEndian.Uint32(
+		prefix[len(memberMagic):],
+	), binary.BigEndian.Uint32(
+		prefix[prefixSize-4:],
+	)
 	switch {
 	case string(prefix[:len(memberMagic)]) != memberMagic:
 		return nil, fmt.Errorf("%w: it starts with %q, expected %q", ErrInvalid, prefix[:len(memberMagic)], memberMagic)
 	case version != EncodingVersion:
 		return nil, fmt.Errorf("%w %d: expected %d", ErrUnknownVersion, version, EncodingVersion)
 	case headerSize > MaxHeaderSize:
-		return nil, fmt.Errorf("%w: its header has %d bytes, expected at most %d", ErrInvalid, headerSize, MaxHeaderSize)
+		return nil, fmt.Errorf(
+			"%w: its header has %d bytes, expected at most %d",
+			ErrInvalid,
+			headerSize,
+			MaxHeaderSize,
+		)
 	}
 	encoded, reader := make([]byte, headerSize), &Reader{Header: &pb.IndexHeader{}}
 	if err := readBytes(member, encoded, int64(prefixSize)); err != nil {
@@ -73,8 +82,13 @@ func (r *Reader) locateSections(member *io.SectionReader, offset int64) error {
 		widths := codec.listWidths()
 		isValid = isValid && slices.Max(widths[:]) <= 8
 		r.Sections = append(r.Sections, Section{
-			codec: codec, entries: cutRecords(layout.EntryCount, codec.getEntrySize()),
-			hintOffsets: cutRecords((layout.EntryCount+hintStride-1)/hintStride, hintOffsetSize), hints: cutRecords(layout.HintSize, 1),
+			codec:   codec,
+			entries: cutRecords(layout.EntryCount, codec.getEntrySize()),
+			hintOffsets: cutRecords(
+				(layout.EntryCount+hintStride-1)/hintStride,
+				hintOffsetSize,
+			),
+			hints: cutRecords(layout.HintSize, 1),
 		})
 	}
 	if !isValid || offset != member.Size() {
@@ -95,7 +109,8 @@ func readBytes(file *io.SectionReader, buffer []byte, offset int64) error {
 
 // CheckTable returns ErrInvalid if the index was built from other bytes than those with this size and CRC-32.
 func (r *Reader) CheckTable(size int64, checksum uint32, isParquet bool) error {
-	if header := r.Header; header.TableSize != size || header.TableChecksum != checksum || header.IsParquet != isParquet {
+	if header := r.Header; header.TableSize != size || header.TableChecksum != checksum ||
+		header.IsParquet != isParquet {
 		return fmt.Errorf("%w: it was built from %d bytes with the CRC-32 %08x, but its table has %d bytes with %08x",
 			ErrInvalid, header.TableSize, header.TableChecksum, size, checksum)
 	}
@@ -109,7 +124,9 @@ func (s *Section) readEntry(position int64) (Entry, error) {
 		return Entry{}, err
 	}
 	entry := s.codec.decodeEntry(buffer[:size])
-	if entry.LastKey < entry.FirstKey || entry.LastKey == math.MaxInt64 || entry.RowCount <= 0 || entry.RowCount > entry.Size || entry.Size > maxEntrySize {
+	if entry.LastKey < entry.FirstKey || entry.LastKey == math.MaxInt64 || entry.RowCount <= 0 ||
+		entry.RowCount > entry.Size ||
+		entry.Size > maxEntrySize {
 		return Entry{}, fmt.Errorf("%w: entry %d has an invalid span or size", ErrInvalid, position)
 	}
 	return entry, nil

@@ -50,7 +50,8 @@ type Row struct {
 	Key int64
 	// Ordinal counts the earlier rows of the table with that key.
 	Ordinal int64
-	// JSON is a line of JSON Lines without the white space around it, or all fields of a Parquet row as a scan writes them.
+	// JSON is a line of JSON Lines without the white space around it, or all fields of a Parquet row as a scan writes
+	// them.
 	JSON []byte
 }
 

@@ -46,11 +46,13 @@ type sortedRow struct {
 }
 
 // Build returns the member for a table. header names the indexed fields, and Build adds the row count, the outer keys
-// and the layouts. Equal input gives equal bytes, and an entry depends only on its rows, so a small edit has a small patch.
+// and the layouts. Equal input gives equal bytes, and an entry depends only on its rows, so a small edit has a small
+// patch.
 func Build(header *pb.IndexHeader, table Table) ([]byte, error) {
 	sorted := sortRows(table.Rows)
 	if header.RowCount = int64(len(sorted)); len(sorted) > 0 {
-		header.FirstKey, header.LastKey = table.Rows[sorted[0].position].Key, table.Rows[sorted[len(sorted)-1].position].Key
+		header.FirstKey = table.Rows[sorted[0].position].Key
+		header.LastKey = table.Rows[sorted[len(sorted)-1].position].Key
 	}
 	sections := make([][]byte, len(header.Indexes))
 	var builds sync.WaitGroup
@@ -79,7 +81,10 @@ func Build(header *pb.IndexHeader, table Table) ([]byte, error) {
 	if len(encoded) > MaxHeaderSize {
 		return nil, fmt.Errorf("the index's header has %d bytes, expected at most %d", len(encoded), MaxHeaderSize)
 	}
-	prefix := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte(memberMagic), EncodingVersion), uint32(len(encoded)))
+	prefix := binary.BigEndian.AppendUint32(
+		binary.BigEndian.AppendUint32([]byte(memberMagic), EncodingVersion),
+		uint32(len(encoded)),
+	)
 	return slices.Concat(append([][]byte{prefix, encoded}, sections...)...), nil
 }
 
@@ -134,7 +139,8 @@ func buildSection(codec entryCodec, tableRows []RowSummary, sorted []sortedRow, 
 	return append(append(section, hintOffsets...), hints...)
 }
 
-// appendHint appends varints: the number of differences, and the differences of consecutive keys. None stands for all keys of the span.
+// appendHint appends varints: the number of differences, and the differences of consecutive keys. None stands for all
+// keys of the span.
 func appendHint(output []byte, keys []int64) []byte {
 	if uint64(keys[len(keys)-1]-keys[0])/denseKeyRatio < uint64(len(keys)) {
 		return append(output, 0)

@@ -99,27 +99,53 @@ func TestEveryWrongAnswerIsRefused(t *testing.T) {
 		edit     func(*pb.ScanAnswer)
 		expected error
 	}{
-		"unchanged":          {editRows(t, slices.Clone), nil},
-		"hidden row":         {editRows(t, func(rows []index.Row) []index.Row { return rows[1:] }), ErrForged},
-		"added row":          {editRows(t, func(rows []index.Row) []index.Row { return append(rows, index.Row{Key: 399, JSON: []byte("{}")}) }), ErrForged},
-		"altered row":        {editRows(t, func(rows []index.Row) []index.Row { rows[2].JSON[len(rows[2].JSON)-5] ^= 1; return rows }), ErrForged},
-		"altered key":        {editRows(t, func(rows []index.Row) []index.Row { rows[1].Key++; return rows }), ErrForged},
-		"altered ordinal":    {editRows(t, func(rows []index.Row) []index.Row { rows[1].Ordinal++; return rows }), ErrForged},
-		"reordered rows":     {editRows(t, func(rows []index.Row) []index.Row { slices.Reverse(rows); return rows }), ErrForged},
-		"repeated row":       {editRows(t, func(rows []index.Row) []index.Row { rows[1] = rows[0]; return rows }), ErrForged},
-		"no rows":            {func(answer *pb.ScanAnswer) { answer.Rows = nil }, ErrForged},
-		"decompression bomb": {func(answer *pb.ScanAnswer) { answer.Rows = getEncoder().EncodeAll(make([]byte, 64<<20), nil) }, ErrForged},
-		"other value's rows": {func(answer *pb.ScanAnswer) { answer.Rows = answerOther("address:a103").Rows }, ErrForged},
-		"altered proof":      {func(answer *pb.ScanAnswer) { answer.Ranges[0].Encoding[40] ^= 1 }, ErrForged},
-		"moved proof":        {func(answer *pb.ScanAnswer) { answer.Ranges[0].Start -= 1024; answer.Ranges[0].End -= 1024 }, ErrForged},
-		"other value":        {replaceBy(answerOther("address:a103")), ErrUnproven},
-		"other's absence":    {replaceBy(answerOther("address:absent")), ErrUnproven},
-		"other's pages":      {replaceBy(answerOther("data:x")), ErrUnproven},
+		"unchanged":  {editRows(t, slices.Clone), nil},
+		"hidden row": {editRows(t, func(rows []index.Row) []index.Row { return rows[1:] }), ErrForged},
+		"added row": {editRows(t, func(rows []index.Row) []index.Row {
+			return append(rows, index.Row{Key: 399, JSON: []byte("{}")})
+		}), ErrForged},
+		"altered row": {editRows(t, func(rows []index.Row) []index.Row {
+			rows[2].JSON[len(rows[2].JSON)-5] ^= 1
+			return rows
+		}), ErrForged},
+		"altered key": {editRows(t, func(rows []index.Row) []index.Row {
+			rows[1].Key++
+			return rows
+		}), ErrForged},
+		"altered ordinal": {editRows(t, func(rows []index.Row) []index.Row {
+			rows[1].Ordinal++
+			return rows
+		}), ErrForged},
+		"reordered rows": {editRows(t, func(rows []index.Row) []index.Row {
+			slices.Reverse(rows)
+			return rows
+		}), ErrForged},
+		"repeated row": {editRows(t, func(rows []index.Row) []index.Row {
+			rows[1] = rows[0]
+			return rows
+		}), ErrForged},
+		"no rows": {func(answer *pb.ScanAnswer) { answer.Rows = nil }, ErrForged},
+		"decompression bomb": {func(answer *pb.ScanAnswer) {
+			answer.Rows = getEncoder().EncodeAll(make([]byte, 64<<20), nil)
+		}, ErrForged},
+		"other value's rows": {func(answer *pb.ScanAnswer) {
+			answer.Rows = answerOther("address:a103").Rows
+		}, ErrForged},
+		"altered proof": {func(answer *pb.ScanAnswer) { answer.Ranges[0].Encoding[40] ^= 1 }, ErrForged},
+		"moved proof": {func(answer *pb.ScanAnswer) {
+			answer.Ranges[0].Start -= 1024
+			answer.Ranges[0].End -= 1024
+		}, ErrForged},
+		"other value":     {replaceBy(answerOther("address:a103")), ErrUnproven},
+		"other's absence": {replaceBy(answerOther("address:absent")), ErrUnproven},
+		"other's pages":   {replaceBy(answerOther("data:x")), ErrUnproven},
 		"claimed absence": {func(answer *pb.ScanAnswer) {
 			answer.Lookups[0].Positions[0]++
 			answer.Rows, answer.EntriesHash = nil, hashEntries(nil)
 		}, ErrUnproven},
-		"claimed pages":     {func(answer *pb.ScanAnswer) { answer.Outcome = pb.ScanOutcome_SCAN_OUTCOME_PAGES }, ErrUnproven},
+		"claimed pages": {func(answer *pb.ScanAnswer) {
+			answer.Outcome = pb.ScanOutcome_SCAN_OUTCOME_PAGES
+		}, ErrUnproven},
 		"no proofs":         {func(answer *pb.ScanAnswer) { answer.Ranges = nil }, ErrUnproven},
 		"no lookup":         {func(answer *pb.ScanAnswer) { answer.Lookups = nil }, ErrUnproven},
 		"pieces with a gap": {replaceBy(&pb.ScanAnswer{Outcome: pb.ScanOutcome_SCAN_OUTCOME_TOO_LONG, Pieces: []*pb.ScanPiece{{From: 5, Size: 1}}}), ErrUnproven},
@@ -149,20 +175,31 @@ func TestWorkerDeclinesAnIndexThatDiffersFromItsRows(t *testing.T) {
 
 func TestPiecesThatNoWorkerAnswersAreReadFromPages(t *testing.T) {
 	t.Parallel()
-	chunks, current := []*storedChunk{newChunk(t, buildLogs(t, 20_000), "address")}, parseCase(t, "address:popular,a77", "")
+	chunks, current := []*storedChunk{
+		newChunk(t, buildLogs(t, 20_000), "address"),
+	}, parseCase(
+		t,
+		"address:popular,a77",
+		"",
+	)
 	expected, err := comparePaths(t, current, chunks...)
 	require.NoError(t, err)
 	require.Greater(t, chunks[0].pieceCount.Load(), int64(5))
-	actual, err := runScan(t, current, chunks, func(chunk *storedChunk, query *Query, request scan.IndexRequest) (scan.IndexAnswer, error) {
-		if request.IsPiece && request.Keys.End%3 != 0 {
-			return scan.IndexAnswer{}, scan.ErrNeedsPages
-		}
-		answer, err := chunk.scanIndex(t, query, request)
-		for number := range answer.Pieces {
-			answer.Pieces[number].MaxSize = 1000 // A worker can understate it.
-		}
-		return answer, err
-	})
+	actual, err := runScan(
+		t,
+		current,
+		chunks,
+		func(chunk *storedChunk, query *Query, request scan.IndexRequest) (scan.IndexAnswer, error) {
+			if request.IsPiece && request.Keys.End%3 != 0 {
+				return scan.IndexAnswer{}, scan.ErrNeedsPages
+			}
+			answer, err := chunk.scanIndex(t, query, request)
+			for number := range answer.Pieces {
+				answer.Pieces[number].MaxSize = 1000 // A worker can understate it.
+			}
+			return answer, err
+		},
+	)
 	require.NoError(t, err)
 	assert.True(t, expected == actual)
 }
@@ -197,11 +234,30 @@ func TestRowsAreFoundBehindLargePagesOfAList(t *testing.T) {
 			content := formattest.EncodeParquet(t, rows, parquet.DataPageVersion(version), parquet.Compression(codec),
 				parquet.PageBufferSize(300<<10), parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain))
 			chunk := newChunk(t, content, "topics[1]")
-			answer, err := comparePaths(t, parseCase(t, fmt.Sprintf("topics[1]:%064d,%064d", 4*3+1, 4*4998+1), ""), chunk)
+			answer, err := comparePaths(
+				t,
+				parseCase(t, fmt.Sprintf("topics[1]:%064d,%064d", 4*3+1, 4*4998+1), ""),
+				chunk,
+			)
 			require.NoError(t, err)
 			assert.Equal(t, []int64{5, 1}, []int64{int64(strings.Count(answer, "\n")), chunk.rowsCount.Load()})
 		}
 	}
+}
+
+func TestIndexServesAKeyColumnInAnotherCase(t *testing.T) {
+	t.Parallel()
+	type upperCaseRow struct {
+		Key     int64  `parquet:"KEY"`
+		Address string `parquet:"address"`
+	}
+	chunk := newChunk(t, formattest.EncodeParquet(t, []upperCaseRow{{1, "a"}, {2, "b"}}), "address")
+	answer, err := comparePaths(t, parseCase(t, "address:b", "KEY"), chunk)
+	require.NoError(t, err)
+	assert.Equal(t, "{\"KEY\":2}\n", answer)
+	assert.EqualValues(t, 1, chunk.rowsCount.Load())
+	_, err = comparePaths(t, parseCase(t, "address:b", "key"), chunk)
+	assert.ErrorIs(t, err, scan.ErrUnknownField)
 }
 
 func TestIndexIsNoTableAndMustBelongToItsBytes(t *testing.T) {
@@ -235,13 +291,14 @@ func TestIndexIsNoTableAndMustBelongToItsBytes(t *testing.T) {
 
 func TestIndexOfAnUnusableFieldIsRefused(t *testing.T) {
 	t.Parallel()
-	for field, message := range map[string]string{"adress": `"adress" is none of`, "address[0]": "no element of a list", "a[": "brackets"} {
+	for field, message := range map[string]string{"account": `"account" is none of`, "address[0]": "no element of a list", "a[": "brackets"} {
 		_, err := packTable(t, buildLogs(t, 40), field)
 		assert.ErrorContains(t, err, message)
 	}
 }
 
-// Published chunks hold these bytes, which cover the JSON of Parquet's types. Other ones need another index.EncodingVersion.
+// Published chunks hold these bytes, which cover the JSON of Parquet's types. Other ones need another
+// index.EncodingVersion.
 func TestRowsAndSectionsAreFrozen(t *testing.T) {
 	t.Parallel()
 	type inner struct {
@@ -262,22 +319,43 @@ func TestRowsAndSectionsAreFrozen(t *testing.T) {
 		Map     map[string]int32 `parquet:"map"`
 		Inner   inner            `parquet:"inner"`
 	}
-	chunk := newChunk(t, formattest.EncodeParquet(t, []typedRow{{
-		7, "é\"<\n", []byte{1, 0xab}, 1e21, true, -5, time.UnixMicro(1_700_000_000_000_010), 19000, [16]byte{1: 0xff}, math.MaxUint64,
-		[]string{"a", "b"}, map[string]int32{"k": 1}, inner{},
-	}}), "list[1]")
+	chunk := newChunk(t, formattest.EncodeParquet(t, []typedRow{
+		{
+			7,
+			"é\"<\n",
+			[]byte{1, 0xab},
+			1e21,
+			true,
+			-5,
+			time.UnixMicro(1_700_000_000_000_010),
+			19000,
+			[16]byte{1: 0xff},
+			math.MaxUint64,
+			[]string{"a", "b"},
+			map[string]int32{"k": 1},
+			inner{},
+		},
+	}), "list[1]")
 	query := parseQuery(t, "list[1]:b")
 	answer, err := chunk.answerQuery(t, query, newTarget())
 	require.NoError(t, err)
 	checked, err := query.CheckAnswer(chunk.root, int64(len(chunk.data)), newTarget(), answer)
 	require.NoError(t, err)
 	require.Len(t, checked.Rows, 1)
-	assert.Equal(t, `{"key":7,"text":"é\"\u003c\n","bytes":"0x01ab","float":1e+21,"flag":true,"decimal":-0.05,"time":"2023-11-14T22:13:20.00001Z",`+
-		`"date":"2022-01-08","uuid":"00ff0000-0000-0000-0000-000000000000","large":18446744073709551615,"list":["a","b"],`+
-		`"map":[{"key":"k","value":1}],"inner":{"n":null}}`, string(checked.Rows[0].JSON))
+	assert.Equal(
+		t,
+		`{"key":7,"text":"é\"\u003c\n","bytes":"0x01ab","float":1e+21,"flag":true,"decimal":-0.05,"time":"2023-11-14T22:13:20.00001Z",`+
+			`"date":"2022-01-08","uuid":"00ff0000-0000-0000-0000-000000000000","large":18446744073709551615,"list":["a","b"],`+
+			`"map":[{"key":"k","value":1}],"inner":{"n":null}}`,
+		string(checked.Rows[0].JSON),
+	)
 
 	lines := "{\"key\":1,\"a\":\"x\",\"l\":[1]}\n\n{ \"key\":1, \"a\":2.50,\"o\":{\"n\":true}}\r\n{\"key\":90,\"a\":\"x\"}"
-	assert.Equal(t, "590faf6c297da79bee456e5096c9c68bae35c5c6c40457f0d604c815d6ea26ac", fmt.Sprintf("%x", sha256.Sum256(newChunk(t, lines, "a", "l[0]", "o.n").data)))
+	assert.Equal(
+		t,
+		"590faf6c297da79bee456e5096c9c68bae35c5c6c40457f0d604c815d6ea26ac",
+		fmt.Sprintf("%x", sha256.Sum256(newChunk(t, lines, "a", "l[0]", "o.n").data)),
+	)
 }
 
 func FuzzCheckAnswer(f *testing.F) {

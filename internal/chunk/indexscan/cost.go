@@ -45,7 +45,10 @@ func measureMemory(entries ...index.Entry) int64 {
 // cutPieces divides keys, so that each piece has about pieceSize of the entries that overlap them. An entry that
 // overlaps several pieces is sent for each, so there is only one piece if that would double the bytes.
 func cutPieces(entries []index.Entry, keys index.KeySpan) []*pb.ScanPiece {
-	entries = slices.SortedFunc(slices.Values(entries), func(a, b index.Entry) int { return cmp.Compare(a.FirstKey, b.FirstKey) })
+	entries = slices.SortedFunc(
+		slices.Values(entries),
+		func(a, b index.Entry) int { return cmp.Compare(a.FirstKey, b.FirstKey) },
+	)
 	pieces, startedSize := []*pb.ScanPiece{{From: keys.Start}}, int64(0)
 	for _, entry := range entries {
 		if startedSize >= pieceSize && entry.FirstKey > pieces[len(pieces)-1].From {
@@ -55,7 +58,10 @@ func cutPieces(entries []index.Entry, keys index.KeySpan) []*pb.ScanPiece {
 	}
 	wholeSize, totalSize := measureMemory(entries...), int64(0)
 	for _, entry := range entries {
-		first := max(sort.Search(len(pieces), func(number int) bool { return pieces[number].From > entry.FirstKey })-1, 0)
+		first := max(
+			sort.Search(len(pieces), func(number int) bool { return pieces[number].From > entry.FirstKey })-1,
+			0,
+		)
 		for number := first; number == first || number < len(pieces) && pieces[number].From <= entry.LastKey; number++ {
 			pieces[number].Size += measureMemory(entry)
 			if totalSize += measureMemory(entry); totalSize > 2*wholeSize {
@@ -72,7 +78,12 @@ func (o *openedIndex) checkCost(entries []index.Entry) error {
 		return nil
 	}
 	if sentSize := measureEncoding(entries...) / compressionRatio; sentSize > o.plan.PagesSize+pagesOverhead {
-		return fmt.Errorf("%w: the index would send about %d bytes, and they have about %d", scan.ErrNeedsPages, sentSize, o.plan.PagesSize)
+		return fmt.Errorf(
+			"%w: the index would send about %d bytes, and they have about %d",
+			scan.ErrNeedsPages,
+			sentSize,
+			o.plan.PagesSize,
+		)
 	}
 	for _, piece := range cutPieces(entries, o.getKeys()) {
 		// The rest is for the proofs.

@@ -103,7 +103,10 @@ func TestEveryParquetTypeGivesTheSameBytesWithAnIndex(t *testing.T) {
 					names = append(names, strconv.Quote(name))
 				}
 				field := strings.Join(names, ".")
-				casesByField[field] = append(casesByField[field], scanCase{scan.Filter{Conditions: conditions, Fields: current.Fields}, current.From, current.To})
+				casesByField[field] = append(
+					casesByField[field],
+					scanCase{scan.Filter{Conditions: conditions, Fields: current.Fields}, current.From, current.To},
+				)
 			}
 			for fields := range slices.Chunk(slices.Sorted(maps.Keys(casesByField)), index.MaxIndexCount) {
 				chunk := newChunk(t, readFile(t, strings.TrimSuffix(path, ".cases")), fields...)
@@ -127,8 +130,25 @@ func TestIrregularJSONLinesGiveTheSameBytesOrTheSameError(t *testing.T) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	drawText := func(texts ...string) string { return texts[random.IntN(len(texts))] }
 	valuesByType := [][]string{
-		{`"a"`, `"\u0061"`, `"1"`, `"true"`, `"\ud800"`, `""`}, {`1`, `1.0`, `10e-1`, `0`, `-0`, `2`}, {`true`, `false`},
-		{`["a",1]`, `[]`, `[ "b" , "a" ]`}, {`["a"]`, `[null,"a"]`}, {`{"n":"a"}`, `{"n":1}`, `{}`}, {`{"n":"a"}`, `{"n":null}`}, {`null`},
+		{
+			`"a"`,
+			`"\u0061"`,
+			`"1"`,
+			`"true"`,
+			`"\ud800"`,
+			`""`,
+		},
+		{`1`, `1.0`, `10e-1`, `0`, `-0`, `2`},
+		{`true`, `false`},
+		{
+			`["a",1]`,
+			`[]`,
+			`[ "b" , "a" ]`,
+		},
+		{`["a"]`, `[null,"a"]`},
+		{`{"n":"a"}`, `{"n":1}`, `{}`},
+		{`{"n":"a"}`, `{"n":null}`},
+		{`null`},
 	}
 	var answerCount, errorCount, indexedCount int64
 	for range 150 {
@@ -144,7 +164,8 @@ func TestIrregularJSONLinesGiveTheSameBytesOrTheSameError(t *testing.T) {
 					if random.IntN(100) == 0 {
 						valueType = random.IntN(len(valuesByType))
 					}
-					if number < len(types) && (number == 0 || random.Float64() >= absenceRate) || random.IntN(200) == 0 {
+					if number < len(types) && (number == 0 || random.Float64() >= absenceRate) ||
+						random.IntN(200) == 0 {
 						fmt.Fprintf(&content, `, %q: %s`, name, drawText(valuesByType[valueType]...))
 					}
 				}
@@ -156,7 +177,23 @@ func TestIrregularJSONLinesGiveTheSameBytesOrTheSameError(t *testing.T) {
 		for range 20 {
 			var where string
 			for range 1 + random.IntN(2) {
-				where += drawText("a", "a", "b", "b", "list[0]", "list[1]", "object.n", "list") + ":" + drawText("a", "1", "1,0", "true", `"\ud800"`, "1,null") + " "
+				where += drawText(
+					"a",
+					"a",
+					"b",
+					"b",
+					"list[0]",
+					"list[1]",
+					"object.n",
+					"list",
+				) + ":" + drawText(
+					"a",
+					"1",
+					"1,0",
+					"true",
+					`"\ud800"`,
+					"1,null",
+				) + " "
 			}
 			current := parseCase(t, where, drawText("", "", "", "key", "b a", "object", "other"))
 			current.From = random.Int64N(30)
@@ -171,5 +208,13 @@ func TestIrregularJSONLinesGiveTheSameBytesOrTheSameError(t *testing.T) {
 			indexedCount += chunk.rowsCount.Load()
 		}
 	}
-	assert.Greater(t, min(answerCount, errorCount, indexedCount), int64(200), "%d answers, %d errors, %d from indexes", answerCount, errorCount, indexedCount)
+	assert.Greater(
+		t,
+		min(answerCount, errorCount, indexedCount),
+		int64(200),
+		"%d answers, %d errors, %d from indexes",
+		answerCount,
+		errorCount,
+		indexedCount,
+	)
 }

@@ -31,7 +31,12 @@ const maxExpansion = 64
 var (
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
 		// The options are valid.
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(scan.MaxIndexAnswerSize))
+		decoder, _ := zstd.NewReader(
+			nil,
+			zstd.WithDecodeAllCapLimit(true),
+			zstd.WithDecoderConcurrency(0),
+			zstd.WithDecoderMaxMemory(scan.MaxIndexAnswerSize),
+		)
 		return decoder
 	})
 	verifiers = sync.Pool{New: func() any { return new(proof.Verifier) }}
@@ -39,7 +44,12 @@ var (
 
 // CheckAnswer takes a worker's answer with the outcome ROWS, PAGES or TOO_LONG, for a chunk with root and size.
 // It fails with ErrForged, with ErrUnproven, or with scan.ErrNeedsPages if the answer proves that.
-func (q *Query) CheckAnswer(root proof.Root, size int64, target *pb.ScanTarget, answer *pb.ScanAnswer) (scan.IndexAnswer, error) {
+func (q *Query) CheckAnswer(
+	root proof.Root,
+	size int64,
+	target *pb.ScanTarget,
+	answer *pb.ScanAnswer,
+) (scan.IndexAnswer, error) {
 	if answer.Outcome == pb.ScanOutcome_SCAN_OUTCOME_TOO_LONG {
 		return convertPieces(answer.Pieces, target, size)
 	}
@@ -59,14 +69,23 @@ func (q *Query) CheckAnswer(root proof.Root, size int64, target *pb.ScanTarget, 
 		return scan.IndexAnswer{}, fmt.Errorf("%w: %s", ErrUnproven, err.Error())
 	case err != nil:
 		return scan.IndexAnswer{}, requirePages(err)
-	case answer.Outcome != pb.ScanOutcome_SCAN_OUTCOME_ROWS || answer.EntriesHash != hashEntries(entries) || measureMemory(entries...) > target.MaxSize:
-		return scan.IndexAnswer{}, fmt.Errorf("%w: it does not have the rows of the %d entries that it proves", ErrUnproven, len(entries))
+	case answer.Outcome != pb.ScanOutcome_SCAN_OUTCOME_ROWS || answer.EntriesHash != hashEntries(entries) ||
+		measureMemory(entries...) > target.MaxSize:
+		return scan.IndexAnswer{}, fmt.Errorf(
+			"%w: it does not have the rows of the %d entries that it proves",
+			ErrUnproven,
+			len(entries),
+		)
 	}
 	rows, err := decodeRows(answer.Rows, entries)
 	if err != nil {
 		return scan.IndexAnswer{}, fmt.Errorf("%w: %s", ErrForged, err.Error())
 	}
-	return scan.IndexAnswer{Plan: opened.plan, Rows: rows, Size: measureMemory(entries...) - measureEncoding(entries...)}, nil
+	return scan.IndexAnswer{
+		Plan: opened.plan,
+		Rows: rows,
+		Size: measureMemory(entries...) - measureEncoding(entries...),
+	}, nil
 }
 
 // checkLookups returns the entries that cover the filter.
@@ -75,7 +94,10 @@ func (o *openedIndex) checkLookups(stated []*pb.ScanLookup) ([]index.Entry, erro
 	for number, lookups := range o.plan.Alternatives {
 		chosen := -1
 		if number < len(stated) {
-			chosen = slices.IndexFunc(lookups, func(lookup scan.IndexLookup) bool { return uint32(lookup.Condition) == stated[number].Condition })
+			chosen = slices.IndexFunc(
+				lookups,
+				func(lookup scan.IndexLookup) bool { return uint32(lookup.Condition) == stated[number].Condition },
+			)
 		}
 		if chosen < 0 {
 			return nil, fmt.Errorf("%w: alternative %d has no lookup", index.ErrWrongPosition, number)
@@ -118,17 +140,29 @@ func decodeRows(compressed []byte, entries []index.Entry) (rows []index.Row, _ e
 
 // convertPieces needs no proof: any pieces that tile the keys give the right answer.
 func convertPieces(pieces []*pb.ScanPiece, target *pb.ScanTarget, chunkSize int64) (answer scan.IndexAnswer, _ error) {
-	isValid := len(pieces) > 0 && int64(len(pieces)) <= 2+chunkSize/pieceSize*maxExpansion+maxExpansion && pieces[0].From == target.From
+	isValid := len(pieces) > 0 && int64(len(pieces)) <= 2+chunkSize/pieceSize*maxExpansion+maxExpansion &&
+		pieces[0].From == target.From
 	for number := 0; number < len(pieces) && isValid; number++ {
 		keys := index.KeySpan{Start: pieces[number].From, End: target.To}
 		if number+1 < len(pieces) {
 			keys.End = pieces[number+1].From
 		}
 		isValid = keys.Start < keys.End && pieces[number].Size > 0
-		answer.Pieces = append(answer.Pieces, scan.IndexRequest{Keys: keys, MaxSize: min(pieces[number].Size, scan.MaxIndexAnswerSize), IsPiece: len(pieces) > 1})
+		answer.Pieces = append(
+			answer.Pieces,
+			scan.IndexRequest{
+				Keys:    keys,
+				MaxSize: min(pieces[number].Size, scan.MaxIndexAnswerSize),
+				IsPiece: len(pieces) > 1,
+			},
+		)
 	}
 	if !isValid {
-		return scan.IndexAnswer{}, fmt.Errorf("%w: its %d pieces do not tile the keys, or are too many", ErrUnproven, len(pieces))
+		return scan.IndexAnswer{}, fmt.Errorf(
+			"%w: its %d pieces do not tile the keys, or are too many",
+			ErrUnproven,
+			len(pieces),
+		)
 	}
 	return answer, nil
 }
@@ -147,15 +181,27 @@ func verifyRanges(root proof.Root, size int64, ranges []*pb.ProvenRange) (*prove
 	defer verifier.Reset(nil, root, 0, 0, 0)
 	file, previousEnd := &provenFile{}, int64(0)
 	for _, proven := range ranges {
-		if proven.Start < previousEnd || proven.End <= proven.Start || proven.End-proven.Start > int64(len(proven.Encoding)) {
-			return nil, fmt.Errorf("%w: the range [%d, %d) is misplaced or truncated", ErrForged, proven.Start, proven.End)
+		if proven.Start < previousEnd || proven.End <= proven.Start ||
+			proven.End-proven.Start > int64(len(proven.Encoding)) {
+			return nil, fmt.Errorf(
+				"%w: the range [%d, %d) is misplaced or truncated",
+				ErrForged,
+				proven.Start,
+				proven.End,
+			)
 		}
 		content := make([]byte, proven.End-proven.Start)
 		verifier.Reset(bytes.NewReader(proven.Encoding), root, size, proven.Start, proven.End)
 		if _, err := io.ReadFull(verifier, content); err != nil {
 			return nil, fmt.Errorf("%w: %s", ErrForged, err.Error())
 		}
-		file.starts, file.contents, previousEnd = append(file.starts, proven.Start), append(file.contents, content), proven.End
+		file.starts, file.contents, previousEnd = append(
+			file.starts,
+			proven.Start,
+		), append(
+			file.contents,
+			content,
+		), proven.End
 	}
 	return file, nil
 }

@@ -52,7 +52,13 @@ func packTable(t testing.TB, content string, fields ...string) ([]byte, error) {
 	require.NoError(t, err)
 	defer file.Close()
 	declarations := []*pb.TableIndexes{{Table: tableName, Fields: fields}}
-	if err := PackTables(t.Context(), file, formattest.BuildDirectory(map[string]string{fileName: content}), "key", declarations); err != nil {
+	if err := PackTables(
+		t.Context(),
+		file,
+		formattest.BuildDirectory(map[string]string{fileName: content}),
+		"key",
+		declarations,
+	); err != nil {
 		return nil, err
 	}
 	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
@@ -92,7 +98,12 @@ func (c *storedChunk) answerQuery(t testing.TB, query *Query, target *pb.ScanTar
 	}
 	resources := newResources()
 	defer func() { assert.True(t, resources.Budget.IsEmpty(), "the worker's memory remains reserved") }()
-	lookup, err := decoded.LookUp(t.Context(), resources, Copy{File: c.openFile(), Tree: bytes.NewReader(c.tree)}, target)
+	lookup, err := decoded.LookUp(
+		t.Context(),
+		resources,
+		Copy{File: c.openFile(), Tree: bytes.NewReader(c.tree)},
+		target,
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +113,12 @@ func (c *storedChunk) answerQuery(t testing.TB, query *Query, target *pb.ScanTar
 }
 
 func (c *storedChunk) scanIndex(t testing.TB, query *Query, request scan.IndexRequest) (scan.IndexAnswer, error) {
-	target := &pb.ScanTarget{From: request.Keys.Start, To: request.Keys.End, MaxSize: request.MaxSize, IsPiece: request.IsPiece}
+	target := &pb.ScanTarget{
+		From:    request.Keys.Start,
+		To:      request.Keys.End,
+		MaxSize: request.MaxSize,
+		IsPiece: request.IsPiece,
+	}
 	answer, err := c.answerQuery(t, query, target)
 	if err != nil {
 		return scan.IndexAnswer{}, fmt.Errorf("the worker has declined: %s", err.Error())
@@ -140,9 +156,20 @@ func parseCase(t testing.TB, where, fields string) scanCase {
 }
 
 // runScan reads pages if scanIndex is nil.
-func runScan(t testing.TB, current scanCase, chunks []*storedChunk, scanIndex func(*storedChunk, *Query, scan.IndexRequest) (scan.IndexAnswer, error)) (string, error) {
+func runScan(
+	t testing.TB,
+	current scanCase,
+	chunks []*storedChunk,
+	scanIndex func(*storedChunk, *Query, scan.IndexRequest) (scan.IndexAnswer, error),
+) (string, error) {
 	var output strings.Builder
-	request := scan.Request{Resources: newResources(), Filter: current.Filter, From: current.From, To: current.To, KeyField: "key"}
+	request := scan.Request{
+		Resources: newResources(),
+		Filter:    current.Filter,
+		From:      current.From,
+		To:        current.To,
+		KeyField:  "key",
+	}
 	request.Write = func(rows []byte, _ bool) error { output.Write(rows); return nil }
 	query := NewQuery(tableName, "key", current.Filter)
 	var inputs []scan.Chunk
@@ -169,10 +196,20 @@ func runScan(t testing.TB, current scanCase, chunks []*storedChunk, scanIndex fu
 func comparePaths(t testing.TB, current scanCase, chunks ...*storedChunk) (string, error) {
 	t.Helper()
 	expected, expectedErr := runScan(t, current, chunks, nil)
-	actual, err := runScan(t, current, chunks, func(chunk *storedChunk, query *Query, request scan.IndexRequest) (scan.IndexAnswer, error) {
-		return chunk.scanIndex(t, query, request)
-	})
-	description := fmt.Sprintf("[%d, %d) %v", current.From, current.To, NewQuery(tableName, "key", current.Filter).ToProto())
+	actual, err := runScan(
+		t,
+		current,
+		chunks,
+		func(chunk *storedChunk, query *Query, request scan.IndexRequest) (scan.IndexAnswer, error) {
+			return chunk.scanIndex(t, query, request)
+		},
+	)
+	description := fmt.Sprintf(
+		"[%d, %d) %v",
+		current.From,
+		current.To,
+		NewQuery(tableName, "key", current.Filter).ToProto(),
+	)
 	require.Equal(t, fmt.Sprint(expectedErr), fmt.Sprint(err), description)
 	if err == nil && actual != expected {
 		require.Equal(t, expected, actual, description)

@@ -49,8 +49,12 @@ func (q *Query) ToProto() *pb.ScanRequest {
 	}
 	for _, condition := range filter.Conditions {
 		encoded := &pb.ScanCondition{
-			Path: condition.Path, Element: condition.Element, MatchesNull: condition.MatchesNull, Alternative: uint32(condition.Alternative),
-			LowerBound: encodeBound(condition.LowerBound), UpperBound: encodeBound(condition.UpperBound),
+			Path:        condition.Path,
+			Element:     condition.Element,
+			MatchesNull: condition.MatchesNull,
+			Alternative: uint32(condition.Alternative),
+			LowerBound:  encodeBound(condition.LowerBound),
+			UpperBound:  encodeBound(condition.UpperBound),
 		}
 		for _, value := range condition.Values {
 			encoded.Values = append(encoded.Values, []byte(value))
@@ -74,8 +78,12 @@ func DecodeQuery(request *pb.ScanRequest) (*Query, error) {
 	filter := scan.Filter{Fields: request.Fields, AllowsUnknownFields: request.AllowsUnknownFields}
 	for _, encoded := range request.Conditions {
 		condition := scan.Condition{
-			Path: encoded.Path, Element: encoded.Element, MatchesNull: encoded.MatchesNull, Alternative: int(encoded.Alternative),
-			LowerBound: decodeBound(encoded.LowerBound), UpperBound: decodeBound(encoded.UpperBound),
+			Path:        encoded.Path,
+			Element:     encoded.Element,
+			MatchesNull: encoded.MatchesNull,
+			Alternative: int(encoded.Alternative),
+			LowerBound:  decodeBound(encoded.LowerBound),
+			UpperBound:  decodeBound(encoded.UpperBound),
 		}
 		for _, value := range encoded.Values {
 			condition.Values = append(condition.Values, string(value))
@@ -125,7 +133,12 @@ type entryRun struct {
 // listRuns returns the entries of a lookup, given the position of each hash.
 func (o *openedIndex) listRuns(lookup scan.IndexLookup, positions []int64) (runs []entryRun, _ error) {
 	if len(positions) != len(lookup.Hashes) {
-		return nil, fmt.Errorf("%w: it has %d positions for %d values", index.ErrWrongPosition, len(positions), len(lookup.Hashes))
+		return nil, fmt.Errorf(
+			"%w: it has %d positions for %d values",
+			index.ErrWrongPosition,
+			len(positions),
+			len(lookup.Hashes),
+		)
 	}
 	for number, hash := range lookup.Hashes {
 		entries, err := o.Sections[lookup.Section].ListEntries(hash, o.getKeys(), positions[number])

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// answerOverhead bounds an answer without its ranges, positions and rows. rangeOverhead and positionSize bound what each of those adds.
+	// answerOverhead bounds an answer without its ranges, positions and rows. rangeOverhead and positionSize bound what
+	// each of those adds.
 	answerOverhead, rangeOverhead, positionSize = 256, 32, 10
 	// windowSize is the read of an index. It covers the last steps of a search.
 	windowSize = 8 << 10
@@ -26,7 +27,13 @@ const (
 
 var getEncoder = sync.OnceValue(func() *zstd.Encoder {
 	// The options are valid.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(1<<20))
+	encoder, _ := zstd.NewWriter(
+		nil,
+		zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderCRC(false),
+		zstd.WithEncoderConcurrency(4),
+		zstd.WithWindowSize(1<<20),
+	)
 	return encoder
 })
 
@@ -50,7 +57,12 @@ type Lookup struct {
 }
 
 // LookUp reads the index of a copy. An error is one of reading that, or of the resources.
-func (q *Query) LookUp(ctx context.Context, resources scan.Resources, held Copy, target *pb.ScanTarget) (*Lookup, error) {
+func (q *Query) LookUp(
+	ctx context.Context,
+	resources scan.Resources,
+	held Copy,
+	target *pb.ScanTarget,
+) (*Lookup, error) {
 	lookup := &Lookup{query: q, copy: held, answer: &pb.ScanAnswer{Outcome: pb.ScanOutcome_SCAN_OUTCOME_ROWS}}
 	return lookup, scan.Compute(ctx, resources, func(yield func() error) error {
 		file := &recordingFile{file: held.File, yield: yield, isRecording: true}
@@ -71,7 +83,11 @@ func (q *Query) LookUp(ctx context.Context, resources scan.Resources, held Copy,
 		}
 		lookup.table = io.NewSectionReader(held.File, offset, size)
 		for _, run := range lookup.runs {
-			if lookup.keys, err = lookup.index.Sections[run.section].AppendHints(lookup.keys, run.entries, run.position); err != nil {
+			if lookup.keys, err = lookup.index.Sections[run.section].AppendHints(
+				lookup.keys,
+				run.entries,
+				run.position,
+			); err != nil {
 				return cmp.Or(file.err, err)
 			}
 		}
@@ -98,12 +114,19 @@ func (l *Lookup) findEntries(file *recordingFile, target *pb.ScanTarget) (err er
 			if err != nil {
 				return err
 			}
-			if size := measureEncoding(listEntries(runs)...) + int64(len(positions))*proof.LeafSize; bestSize < 0 || size < bestSize {
+			if size := measureEncoding(
+				listEntries(runs)...) + int64(
+				len(positions),
+			)*proof.LeafSize; bestSize < 0 ||
+				size < bestSize {
 				best, bestPositions, bestSize = lookup, positions, size
 			}
 		}
 		file.isRecording = true
-		l.answer.Lookups = append(l.answer.Lookups, &pb.ScanLookup{Condition: uint32(best.Condition), Positions: bestPositions})
+		l.answer.Lookups = append(
+			l.answer.Lookups,
+			&pb.ScanLookup{Condition: uint32(best.Condition), Positions: bestPositions},
+		)
 		runs, err := l.index.listRuns(best, bestPositions)
 		if err != nil {
 			return err
@@ -135,7 +158,10 @@ func (l *Lookup) proveRanges(file *recordingFile, target *pb.ScanTarget) error {
 	}
 	for _, proven := range ranges {
 		var encoding bytes.Buffer
-		if err := cmp.Or(proof.Encode(&encoding, l.copy.File, l.copy.Tree, size, proven.Start, proven.End), file.yield()); err != nil {
+		if err := cmp.Or(
+			proof.Encode(&encoding, l.copy.File, l.copy.Tree, size, proven.Start, proven.End),
+			file.yield(),
+		); err != nil {
 			return err
 		}
 		proven.Encoding = encoding.Bytes()
@@ -147,7 +173,8 @@ func (l *Lookup) proveRanges(file *recordingFile, target *pb.ScanTarget) error {
 // MeasureRows returns the size of the rows that Finish reads. If it is zero, Finish uses no resources.
 func (l *Lookup) MeasureRows() int64 { return measureEncoding(listEntries(l.runs)...) }
 
-// Finish reads the rows, and returns the answer. It fails with index.ErrWrongRows if they are not those that the index states.
+// Finish reads the rows, and returns the answer. It fails with index.ErrWrongRows if they are not those that the index
+// states.
 func (l *Lookup) Finish(ctx context.Context, resources scan.Resources) (*pb.ScanAnswer, error) {
 	if len(l.runs) == 0 {
 		return l.answer, nil
@@ -159,7 +186,13 @@ func (l *Lookup) Finish(ctx context.Context, resources scan.Resources) (*pb.Scan
 		if number == 0 || run.section != l.runs[number-1].section {
 			field := l.index.Header.Indexes[run.section]
 			selection.Fields = append(selection.Fields, scan.Condition{Path: field.Path, Element: field.Element})
-			selection.Entries, runsByHash = append(selection.Entries, map[uint64][]index.Entry{}), append(runsByHash, map[uint64]int{})
+			selection.Entries, runsByHash = append(
+				selection.Entries,
+				map[uint64][]index.Entry{},
+			), append(
+				runsByHash,
+				map[uint64]int{},
+			)
 		}
 		last, hash := len(runsByHash)-1, run.entries[0].Hash
 		selection.Entries[last][hash], runsByHash[last][hash] = run.entries, number

@@ -29,7 +29,8 @@ func splitNumber(buffer []byte, number string) (sign int, digits []byte, exponen
 	return 1, digits, exponent
 }
 
-// FormatCanonicalNumber returns a text that is equal for equal JSON numbers, in the capacity of buffer. Indexes store its hash.
+// FormatCanonicalNumber returns a text that is equal for equal JSON numbers, in the capacity of buffer. Indexes store
+// its hash.
 func FormatCanonicalNumber(buffer []byte, number string) []byte {
 	sign, digits, exponent := splitNumber(buffer, number)
 	if sign == 0 {
@@ -46,6 +47,9 @@ func CompareNumbers(a, b string) int {
 	var buffers [2][32]byte
 	aSign, aDigits, aExponent := splitNumber(buffers[0][:], a)
 	bSign, bDigits, bExponent := splitNumber(buffers[1][:], b)
-	magnitudeOrder := cmp.Or(cmp.Compare(aExponent+len(aDigits), bExponent+len(bDigits)), bytes.Compare(aDigits, bDigits))
+	magnitudeOrder := cmp.Or(
+		cmp.Compare(aExponent+len(aDigits), bExponent+len(bDigits)),
+		bytes.Compare(aDigits, bDigits),
+	)
 	return cmp.Or(cmp.Compare(aSign, bSign), aSign*magnitudeOrder)
 }

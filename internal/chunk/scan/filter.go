@@ -14,8 +14,10 @@ import (
 const (
 	// MaxConditionCount limits the conditions of one alternative.
 	MaxConditionCount = 16
-	// MaxAlternativeCount and MaxValueCount limit a Filter.
-	MaxAlternativeCount, MaxValueCount = 256, 100_000
+	// MaxAlternativeCount limits the alternatives of a Filter.
+	MaxAlternativeCount = 256
+	// MaxValueCount limits the values of all its conditions.
+	MaxValueCount = 100_000
 	// MaxPathLength limits the names in the Path of a Condition.
 	MaxPathLength = 64
 	// A name or value takes at most itemMemory, and textCopyCount times its length.
@@ -93,7 +95,12 @@ func (f *Filter) CheckLimits() error {
 		case valueCount > MaxValueCount:
 			return newError(ErrSyntax, "it exceeds the limit of %d values", MaxValueCount)
 		case len(condition.Path) == 0 || len(condition.Path) > MaxPathLength:
-			return newError(ErrSyntax, "a field has %d nested names, expected 1 to %d", len(condition.Path), MaxPathLength)
+			return newError(
+				ErrSyntax,
+				"a field has %d nested names, expected 1 to %d",
+				len(condition.Path),
+				MaxPathLength,
+			)
 		case condition.hasBounds() && (len(condition.Values) > 0 || condition.MatchesNull):
 			return newError(ErrSyntax, "field %.80q has both values and bounds", condition.FormatField())
 		}
@@ -163,7 +170,12 @@ func ParseConditions(texts []string) (conditions []Condition, _ error) {
 func ParseField(text string) (Condition, error) {
 	condition, _, defect := cutField(text, "")
 	if defect != "" {
-		return Condition{}, newError(ErrSyntax, "field %.200q %s: expected NAME[.NAME...], or a list's NAME[N]", text, defect)
+		return Condition{}, newError(
+			ErrSyntax,
+			"field %.200q %s: expected NAME[.NAME...], or a list's NAME[N]",
+			text,
+			defect,
+		)
 	}
 	return condition, nil
 }

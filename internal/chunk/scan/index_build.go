@@ -29,7 +29,13 @@ type builtPiece struct {
 
 // BuildIndex returns the index of a table for fields, which are results of ParseField. checksum is the table's CRC-32.
 // It uses all processors, and about 100 bytes of memory for each row.
-func BuildIndex(ctx context.Context, source Source, checksum uint32, keyField string, fields []Condition) ([]byte, error) {
+func BuildIndex(
+	ctx context.Context,
+	source Source,
+	checksum uint32,
+	keyField string,
+	fields []Condition,
+) ([]byte, error) {
 	processorCount := runtime.GOMAXPROCS(0)
 	table, err := openLocalTable(ctx, Resources{
 		Processors: NewProcessors(2 * processorCount), Budget: new(memorybudget.Budget), MaxCPUTime: math.MaxInt64,
@@ -39,7 +45,12 @@ func BuildIndex(ctx context.Context, source Source, checksum uint32, keyField st
 	if err != nil {
 		return nil, err
 	}
-	header := &pb.IndexHeader{TableSize: source.File.Size(), TableChecksum: checksum, IsParquet: source.IsParquet, KeyField: keyField}
+	header := &pb.IndexHeader{
+		TableSize:     source.File.Size(),
+		TableChecksum: checksum,
+		IsParquet:     source.IsParquet,
+		KeyField:      keyField,
+	}
 	for _, field := range fields {
 		header.Indexes = append(header.Indexes, &pb.FieldIndex{Path: field.Path, Element: field.Element})
 	}
@@ -61,7 +72,11 @@ func BuildIndex(ctx context.Context, source Source, checksum uint32, keyField st
 	}
 	whole.Rows, whole.ValueHashes = make([]index.RowSummary, 0, rowCount), make([]uint64, 0, rowCount*len(fields))
 	for _, piece := range pieces {
-		whole.Rows, whole.ValueHashes = append(whole.Rows, piece.Rows...), append(whole.ValueHashes, piece.ValueHashes...)
+		whole.Rows, whole.ValueHashes = append(
+			whole.Rows,
+			piece.Rows...), append(
+			whole.ValueHashes,
+			piece.ValueHashes...)
 		whole.fields.addSummary(&piece.fields)
 		*piece = builtPiece{}
 	}
@@ -81,7 +96,10 @@ func (t *localTable) planBuild(fields []Condition) (pieces []*builtPiece, tasks 
 				if t.parquet == nil {
 					piece.fields.addObject(row, key, int64(len(piece.Rows)), 1)
 				}
-				piece.Rows = append(piece.Rows, index.RowSummary{Key: key, Size: int64(len(row)), Hash: sha256.Sum256(row)})
+				piece.Rows = append(
+					piece.Rows,
+					index.RowSummary{Key: key, Size: int64(len(row)), Hash: sha256.Sum256(row)},
+				)
 				piece.ValueHashes, err = hasher.appendHashes(piece.ValueHashes, row)
 				return err
 			})
@@ -136,7 +154,8 @@ func (p *parquetFile) describeFields() (described []*pb.TableField) {
 				description.Type = scalar.valueType.description
 			}
 			for _, group := range p.footer.RowGroups {
-				for _, column := range group.Columns[min(child.firstColumn, len(group.Columns)):min(child.endColumn, len(group.Columns))] {
+				end := min(child.endColumn, len(group.Columns))
+				for _, column := range group.Columns[min(child.firstColumn, end):end] {
 					description.StoredSize += column.MetaData.TotalCompressedSize
 				}
 			}

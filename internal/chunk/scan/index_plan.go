@@ -35,7 +35,8 @@ type resolvedFilter struct {
 	// operands has the field of each condition, without what differs between tables of one schema.
 	operands []*pb.TableField
 	err      error
-	// rowFilter applies the filter to rows of the index, and hashes has the sorted index.HashValue of each condition's values.
+	// rowFilter applies the filter to rows of the index, and hashes has the sorted index.HashValue of each condition's
+	// values.
 	rowFilter *jsonFilter
 	hashes    [][]uint64
 }
@@ -69,7 +70,10 @@ func (c *Condition) CanLookUp(path []string, element *uint32) bool {
 func (f *Filter) IsCoveredBy(fields []Condition) bool {
 	isCovered := make([]bool, f.countAlternatives())
 	for _, condition := range f.Conditions {
-		if slices.ContainsFunc(fields, func(field Condition) bool { return condition.CanLookUp(field.Path, field.Element) }) {
+		if slices.ContainsFunc(
+			fields,
+			func(field Condition) bool { return condition.CanLookUp(field.Path, field.Element) },
+		) {
 			isCovered[condition.Alternative] = true
 		}
 	}
@@ -88,11 +92,21 @@ func (r *IndexResolver) ResolveFilter(header *pb.IndexHeader, keys index.KeySpan
 	if err != nil {
 		return nil, err
 	}
-	plan := &IndexPlan{Alternatives: make([][]IndexLookup, r.Filter.countAlternatives()), rowFilter: resolved.rowFilter, hasAllFields: header.IsParquet}
+	plan := &IndexPlan{
+		Alternatives: make([][]IndexLookup, r.Filter.countAlternatives()),
+		rowFilter:    resolved.rowFilter,
+		hasAllFields: header.IsParquet,
+	}
 	for number, condition := range r.Filter.Conditions {
-		section := slices.IndexFunc(header.Indexes, func(field *pb.FieldIndex) bool { return condition.CanLookUp(field.Path, field.Element) })
+		section := slices.IndexFunc(
+			header.Indexes,
+			func(field *pb.FieldIndex) bool { return condition.CanLookUp(field.Path, field.Element) },
+		)
 		if lookups := &plan.Alternatives[condition.Alternative]; section >= 0 {
-			*lookups = append(*lookups, IndexLookup{Condition: number, Section: section, Hashes: resolved.hashes[number]})
+			*lookups = append(
+				*lookups,
+				IndexLookup{Condition: number, Section: section, Hashes: resolved.hashes[number]},
+			)
 		}
 	}
 	if slices.ContainsFunc(plan.Alternatives, func(lookups []IndexLookup) bool { return lookups == nil }) {
@@ -106,7 +120,8 @@ func (r *IndexResolver) ResolveFilter(header *pb.IndexHeader, keys index.KeySpan
 	return plan, err
 }
 
-// estimateReadFraction assumes that the bytes are spread evenly over the keys, and that Parquet is read in whole row groups.
+// estimateReadFraction assumes that the bytes are spread evenly over the keys, and that Parquet is read in whole row
+// groups.
 func estimateReadFraction(header *pb.IndexHeader, keys index.KeySpan) float64 {
 	first, end := float64(header.FirstKey), float64(header.LastKey)+1
 	fraction := max(min(end, float64(keys.End))-max(first, float64(keys.Start)), 0) / max(end-first, 1)
@@ -126,7 +141,11 @@ func findDescription(header *pb.IndexHeader, path []string) (*pb.TableField, err
 }
 
 // checkFields sets hasAllFields, and returns the stored size of the filter's fields.
-func (p *IndexPlan) checkFields(header *pb.IndexHeader, keys index.KeySpan, allowsUnknownFields bool) (storedSize int64, _ error) {
+func (p *IndexPlan) checkFields(
+	header *pb.IndexHeader,
+	keys index.KeySpan,
+	allowsUnknownFields bool,
+) (storedSize int64, _ error) {
 	isRequested := func(key int64) bool { return key >= keys.Start && key < keys.End }
 	for _, field := range p.rowFilter.fields {
 		description, err := findDescription(header, field.path)
@@ -144,9 +163,14 @@ func (p *IndexPlan) checkFields(header *pb.IndexHeader, keys index.KeySpan, allo
 		case description.IsRepeated || field.children != nil && description.Kinds&^kindObject != 0:
 			return 0, newError(ErrNeedsPages, "field %.80q is repeated in a row, or has mixed types", field.getName())
 		case description.IsSparse && !occurs && !allowsUnknownFields:
-			return 0, newError(ErrNeedsPages, "only the rows show whether the key range has the field %.80q", field.getName())
+			return 0, newError(
+				ErrNeedsPages,
+				"only the rows show whether the key range has the field %.80q",
+				field.getName(),
+			)
 		}
-		// If no field is known to occur, all are in every row. The range then has no row of this chunk, or no other chunk.
+		// If no field is known to occur, all are in every row. The range then has no row of this chunk, or no other
+		// chunk.
 		p.hasAllFields = p.hasAllFields || occurs
 	}
 	return storedSize, nil
@@ -159,13 +183,28 @@ func (r *IndexResolver) resolveTypes(header *pb.IndexHeader) (*resolvedFilter, e
 		if err != nil {
 			return nil, err
 		}
-		operands = append(operands, &pb.TableField{Type: description.Type, IsList: description.IsList, Kinds: description.Kinds, ElementKinds: description.ElementKinds})
+		operands = append(
+			operands,
+			&pb.TableField{
+				Type:         description.Type,
+				IsList:       description.IsList,
+				Kinds:        description.Kinds,
+				ElementKinds: description.ElementKinds,
+			},
+		)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isEqual := func(a, b *pb.TableField) bool { return proto.Equal(a, b) }
-	if r.latest == nil || r.latest.isParquet != header.IsParquet || !slices.EqualFunc(r.latest.operands, operands, isEqual) {
-		resolved := &resolvedFilter{isParquet: header.IsParquet, operands: operands, rowFilter: newJSONFilter(r.Filter, r.KeyField)}
+	if r.latest == nil || r.latest.isParquet != header.IsParquet ||
+		!slices.EqualFunc(r.latest.operands, operands, isEqual) {
+		keyField := r.KeyField
+		if header.IsParquet && len(operands) > 0 {
+			// Rows come with their keys, and the name of the key's column may differ in case. So this adds no field.
+			keyField = r.Filter.Conditions[0].Path[0]
+		}
+		resolved := &resolvedFilter{isParquet: header.IsParquet, operands: operands}
+		resolved.rowFilter = newJSONFilter(r.Filter, keyField)
 		for number := 0; number < len(operands) && resolved.err == nil; number++ {
 			hashValues := hashJSONValues
 			if header.IsParquet {
@@ -208,7 +247,8 @@ func hashJSONValues(condition *jsonCondition, description *pb.TableField) (hashe
 	if condition.Element != nil {
 		kinds, otherKinds = description.ElementKinds, description.Kinds&^kindList
 	}
-	if otherKinds|kinds&(kindList|kindObject) != 0 || kinds&kindNumber != 0 && condition.nonNumber != nil || kinds&kindBoolean != 0 && condition.nonBoolean != nil {
+	if otherKinds|kinds&(kindList|kindObject) != 0 || kinds&kindNumber != 0 && condition.nonNumber != nil ||
+		kinds&kindBoolean != 0 && condition.nonBoolean != nil {
 		return nil, fmt.Errorf("field %.80q has values that the condition cannot compare", condition.FormatField())
 	}
 	for _, text := range condition.Values {

@@ -51,7 +51,13 @@ type selectedPiece struct {
 }
 
 // SelectRows returns the selected rows of a local table, in the order of index.CompareRows.
-func SelectRows(ctx context.Context, resources Resources, source Source, keyField string, selection Selection) (selected []SelectedRow, _ error) {
+func SelectRows(
+	ctx context.Context,
+	resources Resources,
+	source Source,
+	keyField string,
+	selection Selection,
+) (selected []SelectedRow, _ error) {
 	table, err := openLocalTable(ctx, resources, source, keyField)
 	defer table.closeTable()
 	if err != nil {
@@ -61,7 +67,7 @@ func SelectRows(ctx context.Context, resources Resources, source Source, keyFiel
 	for _, keys := range selection.Keys {
 		s.keys = append(s.keys, span{keys.Start, keys.End})
 	}
-	s.keys = uniteSpans(s.keys, 0)
+	s.keys = uniteSpans(s.keys)
 	var pieces []*selectedPiece
 	var tasks []task
 	addPiece := func(read func(*job, *selectedPiece) error) {
@@ -75,7 +81,10 @@ func SelectRows(ctx context.Context, resources Resources, source Source, keyFiel
 	}
 	if !source.IsParquet {
 		var ranges []span
-		if err := table.runPieces([]task{func(j *job) (err error) { ranges, err = locateKeys(j, source.File, s.keys); return err }}, 1); err != nil {
+		if err := table.runPieces(
+			[]task{func(j *job) (err error) { ranges, err = locateKeys(j, source.File, s.keys); return err }},
+			1,
+		); err != nil {
 			return nil, err
 		}
 		for _, segment := range listSegments(ranges...) {
@@ -110,7 +119,8 @@ func (s *selector) addRow(piece *selectedPiece, hasher valueHasher, row index.Ro
 	hashes, err := hasher.appendHashes(buffer[:0], row.JSON)
 	isSelected := false
 	for number, hash := range hashes {
-		if entries := s.Entries[number][hash]; entries != nil && row.Key >= entries[0].FirstKey && row.Key <= entries[len(entries)-1].LastKey {
+		if entries := s.Entries[number][hash]; entries != nil && row.Key >= entries[0].FirstKey &&
+			row.Key <= entries[len(entries)-1].LastKey {
 			isSelected = true
 		} else {
 			hashes[number] = index.NoValue
@@ -127,7 +137,8 @@ func (s *selector) addRow(piece *selectedPiece, hasher valueHasher, row index.Ro
 	return nil
 }
 
-// locateKeys returns the byte ranges of JSON Lines that have all rows of keys. It halves the keys, so that each search narrows the others.
+// locateKeys returns the byte ranges of JSON Lines that have all rows of keys. It halves the keys, so that each search
+// narrows the others.
 func locateKeys(j *job, file *io.SectionReader, keys []span) ([]span, error) {
 	var ranges []span
 	var locate func(keys []span, bytes span) error
@@ -145,10 +156,13 @@ func locateKeys(j *job, file *io.SectionReader, keys []span) ([]span, error) {
 			return err
 		}
 		ranges = append(ranges, span{start, end})
-		return cmp.Or(locate(keys[:middle], span{bytes.start, earlierEnd}), locate(keys[middle+1:], span{laterStart, bytes.end}))
+		return cmp.Or(
+			locate(keys[:middle], span{bytes.start, earlierEnd}),
+			locate(keys[middle+1:], span{laterStart, bytes.end}),
+		)
 	}
 	err := locate(keys, span{0, file.Size()})
-	return uniteSpans(ranges, 0), err
+	return uniteSpans(ranges), err
 }
 
 func (s *selector) selectInSegment(j *job, segment span, piece *selectedPiece) error {
@@ -192,7 +206,7 @@ func (s *selector) selectInGroup(j *job, groupIndex int, piece *selectedPiece) e
 	for number := 0; number < len(s.Fields) && err == nil; number++ {
 		g.selection = candidates
 		err = g.runSteps(func() error { return g.applyHashes(&s.Fields[number], s.Entries[number]) })
-		selected = uniteSpans(append(selected, g.selection...), 0)
+		selected = uniteSpans(append(selected, g.selection...))
 	}
 	if err != nil {
 		return err
@@ -203,7 +217,13 @@ func (s *selector) selectInGroup(j *job, groupIndex int, piece *selectedPiece) e
 			for runs[0].rows.end <= row {
 				runs = runs[1:]
 			}
-			g.keys, ordinals = append(g.keys, runs[0].key), append(ordinals, runs[0].firstOrdinal+row-runs[0].rows.start)
+			g.keys, ordinals = append(
+				g.keys,
+				runs[0].key,
+			), append(
+				ordinals,
+				runs[0].firstOrdinal+row-runs[0].rows.start,
+			)
 		}
 	}
 	return g.sendSelection(func() error { return g.prefetchColumns(g.listOutputColumns()...) })

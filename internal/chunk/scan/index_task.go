@@ -14,7 +14,8 @@ import (
 const (
 	// MaxIndexAnswerSize limits IndexRequest.MaxSize.
 	MaxIndexAnswerSize = 48 << 20
-	// maxIndexPlanCount chunks are asked at once. Their first requests share firstAnswersSize, within these limits for each.
+	// maxIndexPlanCount chunks are asked at once. Their first requests share firstAnswersSize, within these limits for
+	// each.
 	maxIndexPlanCount                                        = 1024
 	firstAnswersSize, minFirstAnswerSize, maxFirstAnswerSize = 16 << 20, 16 << 10, 512 << 10
 )
@@ -39,8 +40,8 @@ type IndexAnswer struct {
 	Pieces []IndexRequest
 }
 
-// ScanIndexFunc fails with ErrNeedsPages if the chunk's pages must be read instead. It is called concurrently.
-type ScanIndexFunc func(ctx context.Context, request IndexRequest) (IndexAnswer, error)
+// IndexFunc fails with ErrNeedsPages if the chunk's pages must be read instead. It is called concurrently.
+type IndexFunc func(ctx context.Context, request IndexRequest) (IndexAnswer, error)
 
 // getPlanCount returns the number of chunks that are planned at once.
 func (s *scan) getPlanCount() int {
@@ -51,7 +52,12 @@ func (s *scan) getPlanCount() int {
 func planIndexScan(j *job) (tasks []task, _ error) {
 	from, to := j.getKeyRange()
 	size := firstAnswersSize / min(max(j.scan.IndexedChunkCount, 1), maxIndexPlanCount)
-	answer, err := j.fetchIndexAnswer(IndexRequest{Keys: index.KeySpan{Start: from, End: to}, MaxSize: int64(min(max(size, minFirstAnswerSize), maxFirstAnswerSize))})
+	answer, err := j.fetchIndexAnswer(
+		IndexRequest{
+			Keys:    index.KeySpan{Start: from, End: to},
+			MaxSize: int64(min(max(size, minFirstAnswerSize), maxFirstAnswerSize)),
+		},
+	)
 	if err == nil && len(answer.Pieces) == 1 {
 		answer, err = j.fetchPiece(answer.Pieces[0])
 	}

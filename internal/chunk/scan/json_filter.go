@@ -240,7 +240,12 @@ func (m *jsonMatcher) matchCondition(condition *jsonCondition) bool {
 			return condition.texts[string(value)]
 		}
 	case first == '{' || first == '[':
-		m.defect = newError(ErrWrongType, "field %.80q is %.60s, and where compares no lists or objects", condition.FormatField(), value)
+		m.defect = newError(
+			ErrWrongType,
+			"field %.80q is %.60s, and where compares no lists or objects",
+			condition.FormatField(),
+			value,
+		)
 		return false
 	case condition.nonNumber != nil:
 		mismatch = condition.nonNumber
@@ -250,12 +255,19 @@ func (m *jsonMatcher) matchCondition(condition *jsonCondition) bool {
 		var buffer [32]byte
 		return condition.numbers[string(rows.FormatCanonicalNumber(buffer[:], string(value)))]
 	}
-	m.defect = newError(ErrWrongType, "field %.80q is %.60s, which cannot be compared with %.80q", condition.FormatField(), value, *mismatch)
+	m.defect = newError(
+		ErrWrongType,
+		"field %.80q is %.60s, which cannot be compared with %.80q",
+		condition.FormatField(),
+		value,
+		*mismatch,
+	)
 	return false
 }
 
 func (c *jsonCondition) isWithinBounds(value string, compare func(a, b string) int) bool {
-	return (c.LowerBound == nil || compare(value, *c.LowerBound) >= 0) && (c.UpperBound == nil || compare(value, *c.UpperBound) < 0)
+	return (c.LowerBound == nil || compare(value, *c.LowerBound) >= 0) &&
+		(c.UpperBound == nil || compare(value, *c.UpperBound) < 0)
 }
 
 // measureRow returns the size of the output, with its line feed.

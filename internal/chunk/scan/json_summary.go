@@ -77,7 +77,13 @@ func (s *fieldSummary) addObject(object []byte, key, rowNumber int64, depth int)
 		if child == nil {
 			return
 		}
-		occurrence := fieldSummary{kinds: getKind(value[0]), isRepeated: child.count > 0 && child.lastRow == rowNumber, count: 1, firstKey: key, lastKey: key}
+		occurrence := fieldSummary{
+			kinds:      getKind(value[0]),
+			isRepeated: child.count > 0 && child.lastRow == rowNumber,
+			count:      1,
+			firstKey:   key,
+			lastKey:    key,
+		}
 		if occurrence.kinds == kindList {
 			gjson.ParseBytes(value).ForEach(func(_, element gjson.Result) bool {
 				occurrence.elementKinds |= getKind(element.Raw[0])
@@ -97,7 +103,8 @@ func (s *fieldSummary) addSummary(other *fieldSummary) {
 		s.firstKey, s.lastKey = other.firstKey, other.lastKey
 	}
 	s.firstKey, s.lastKey, s.count = min(s.firstKey, other.firstKey), max(s.lastKey, other.lastKey), s.count+other.count
-	s.kinds, s.elementKinds, s.isRepeated = s.kinds|other.kinds, s.elementKinds|other.elementKinds, s.isRepeated || other.isRepeated
+	s.kinds, s.elementKinds, s.isRepeated = s.kinds|other.kinds, s.elementKinds|other.elementKinds, s.isRepeated ||
+		other.isRepeated
 	if other.hasTooManyNames {
 		s.children, s.hasTooManyNames = nil, true
 	}
@@ -115,7 +122,12 @@ func (s *fieldSummary) describeFields(rowCount int64) (described []*pb.TableFiel
 		names := slices.Sorted(maps.Keys(parent.children))
 		for _, name := range names[:min(len(names), maxHeaderFieldCount-len(summaries))] {
 			child := parent.children[name]
-			description := &pb.TableField{Path: append(slices.Clip(path), name), Kinds: child.kinds, ElementKinds: child.elementKinds, IsRepeated: child.isRepeated}
+			description := &pb.TableField{
+				Path:         append(slices.Clip(path), name),
+				Kinds:        child.kinds,
+				ElementKinds: child.elementKinds,
+				IsRepeated:   child.isRepeated,
+			}
 			if child.count < rowCount {
 				description.IsSparse, description.FirstKey, description.LastKey = true, child.firstKey, child.lastKey
 			}

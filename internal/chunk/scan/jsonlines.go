@@ -56,7 +56,8 @@ func planJSONLines(j *job, source Source) (tasks []task, err error) {
 	return tasks, nil
 }
 
-// searchKey bisects some bytes of the file. Rows that start before low have lower keys than key, and those from high on do not.
+// searchKey bisects some bytes of the file. Rows that start before low have lower keys than key, and those
+// from high on do not.
 func searchKey(j *job, file *io.SectionReader, key int64, bytes span) (low, high int64, err error) {
 	precision := int64(lineBlockSize)
 	if j.scan.isLocal {

@@ -35,7 +35,9 @@ func TestUnsortedFilesBeyondTheMergeLimitGiveTheSameAnswer(t *testing.T) {
 			}
 			files, chunks = append(files, file), append(chunks, file.getChunk(start, start+1000))
 		}
-		for _, current := range []struct{ from, to, limit int64 }{{math.MinInt64, math.MaxInt64, 0}, {1, 2501, 0}, {1000, 3000, 0}, {0, 3000, 2700}} {
+		for _, current := range []struct{ from, to, limit int64 }{
+			{math.MinInt64, math.MaxInt64, 0}, {1, 2501, 0}, {1000, 3000, 0}, {0, 3000, 2700},
+		} {
 			runWithLimit := func(maxPendingSize int) (answer string, nextKey, readSize int64) {
 				var output strings.Builder
 				request := newRequest(t, nil, []string{"key", "data"}, chunks...)

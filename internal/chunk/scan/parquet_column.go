@@ -27,19 +27,22 @@ type span struct{ start, end int64 }
 
 // appendSpan merges added into the last of spans, if at most maxGap lies between them.
 func appendSpan(spans []span, added span, maxGap int64) []span {
-	if last := len(spans) - 1; last >= 0 && (added.start <= spans[last].end || uint64(added.start-spans[last].end) <= uint64(maxGap)) {
+	if last := len(
+		spans,
+	) - 1; last >= 0 &&
+		(added.start <= spans[last].end || uint64(added.start-spans[last].end) <= uint64(maxGap)) {
 		spans[last].end = max(spans[last].end, added.end)
 		return spans
 	}
 	return append(spans, added)
 }
 
-// uniteSpans sorts spans, and merges them like appendSpan. It reuses their memory.
-func uniteSpans(spans []span, maxGap int64) []span {
+// uniteSpans sorts spans, and merges those that touch. It reuses their memory.
+func uniteSpans(spans []span) []span {
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
 	united := spans[:0]
 	for _, next := range spans {
-		united = appendSpan(united, next, maxGap)
+		united = appendSpan(united, next, 0)
 	}
 	return united
 }

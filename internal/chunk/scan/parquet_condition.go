@@ -41,11 +41,23 @@ func convertCondition(condition *Condition, operand *field) (*columnCondition, e
 	}
 	for number, text := range condition.listTexts() {
 		if t.parse == nil {
-			return nil, newError(ErrWrongType, "field %.80q has the type %s, which where does not compare", name, t.name)
+			return nil, newError(
+				ErrWrongType,
+				"field %.80q has the type %s, which where does not compare",
+				name,
+				t.name,
+			)
 		}
 		switch values, isValid := t.parse(text); {
 		case !isValid:
-			return nil, newError(ErrWrongType, "field %.80q has the type %s, which cannot hold %.80q: expected a value such as %s", name, t.name, text, t.example)
+			return nil, newError(
+				ErrWrongType,
+				"field %.80q has the type %s, which cannot hold %.80q: expected a value such as %s",
+				name,
+				t.name,
+				text,
+				t.example,
+			)
 		case !condition.hasBounds():
 			for _, value := range values {
 				converted.values[string(value)], converted.sorted = true, append(converted.sorted, value)
@@ -70,7 +82,8 @@ func (c *columnCondition) matchValue(value []byte) bool {
 	case c.order == nil:
 		return c.values[string(value)]
 	}
-	return (c.lowerBound == nil || c.order(value, *c.lowerBound) >= 0) && (c.upperBound == nil || c.order(value, *c.upperBound) < 0)
+	return (c.lowerBound == nil || c.order(value, *c.lowerBound) >= 0) &&
+		(c.upperBound == nil || c.order(value, *c.upperBound) < 0)
 }
 
 // renderedCondition is a columnCondition for the JSON that a scan writes for its column.

@@ -156,7 +156,8 @@ func (c *cursor) seekRow(row int64) error {
 	}
 }
 
-// seekElement moves from the first entry of a row to a position in its list of scalars, and reports whether the list reaches it.
+// seekElement moves from the first entry of a row to a position in its list of scalars, and reports whether
+// the list reaches it.
 func (c *cursor) seekElement(position uint32) (bool, error) {
 	for range position {
 		c.advance()

@@ -60,10 +60,13 @@ func (g *groupScan) scanGroup() error {
 		if err := g.runSteps(steps...); err != nil {
 			return err
 		}
-		selected = uniteSpans(append(selected, g.selection...), 0)
+		selected = uniteSpans(append(selected, g.selection...))
 	}
 	g.selection = selected
-	return g.sendSelection(func() error { return g.prefetchColumns(append(g.listOutputColumns(), g.key)...) }, g.readKeys)
+	return g.sendSelection(
+		func() error { return g.prefetchColumns(append(g.listOutputColumns(), g.key)...) },
+		g.readKeys,
+	)
 }
 
 func (p *parquetFile) listOutputColumns() (columns []*field) {
@@ -89,7 +92,8 @@ func (g *groupScan) runSteps(steps ...func() error) error {
 // sendSelection sends the selected rows after steps, which leave their keys in g.keys.
 func (g *groupScan) sendSelection(steps ...func() error) error {
 	var output batch
-	if err := g.runSteps(append(steps, func() error { return g.writeRows(&output, g.listOutputColumns()) })...); err != nil {
+	if err := g.runSteps(
+		append(steps, func() error { return g.writeRows(&output, g.listOutputColumns()) })...); err != nil {
 		return err
 	}
 	g.job.usedBytes -= g.listBytes
@@ -184,7 +188,8 @@ func (g *groupScan) prefetchColumns(columns ...*field) error {
 	return g.job.readRanges(g.file, reads...)
 }
 
-// narrowSelection keeps the selected rows for which isKept holds, with the cursor at that row. In a list, isKept may advance within the row.
+// narrowSelection keeps the selected rows for which isKept holds, with the cursor at that row. In a list,
+// isKept may advance within the row.
 func (g *groupScan) narrowSelection(column *field, isKept func(*cursor) (bool, error)) error {
 	entries := g.readers[column.firstColumn].newCursor()
 	defer entries.freeBuffers()

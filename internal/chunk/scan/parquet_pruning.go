@@ -75,7 +75,8 @@ func (c *columnCondition) mayMatchBetween(lowest, highest []byte) bool {
 		return len(c.sorted) > 0 || c.order != nil
 	}
 	if c.order != nil {
-		return (c.lowerBound == nil || t.isWithinMaximum(*c.lowerBound, highest)) && (c.upperBound == nil || t.compare(lowest, *c.upperBound) < 0)
+		return (c.lowerBound == nil || t.isWithinMaximum(*c.lowerBound, highest)) &&
+			(c.upperBound == nil || t.compare(lowest, *c.upperBound) < 0)
 	}
 	index, _ := slices.BinarySearchFunc(c.sorted, lowest, t.compare)
 	return index < len(c.sorted) && t.isWithinMaximum(c.sorted[index], highest)
@@ -157,13 +158,17 @@ func (g *groupScan) pruneRows(conditions []*columnCondition) error {
 		column := g.readers[condition.column.firstColumn]
 		addPageIndex(column, condition.mayMatchBetween)
 		metadata := &column.metadata.MetaData
-		if condition.order == nil && int64(metadata.BloomFilterLength) < metadata.TotalCompressedSize && g.isBloomFilterComplete(metadata) {
-			indexes = append(indexes, indexRead{metadata.BloomFilterOffset, metadata.BloomFilterLength, func(data []byte) error {
-				if isExcludedByBloomFilter(data, condition.sorted) {
-					g.selection = nil
-				}
-				return nil
-			}})
+		if condition.order == nil && int64(metadata.BloomFilterLength) < metadata.TotalCompressedSize &&
+			g.isBloomFilterComplete(metadata) {
+			indexes = append(
+				indexes,
+				indexRead{metadata.BloomFilterOffset, metadata.BloomFilterLength, func(data []byte) error {
+					if isExcludedByBloomFilter(data, condition.sorted) {
+						g.selection = nil
+					}
+					return nil
+				}},
+			)
 		}
 	}
 	return g.readIndexes(indexes)

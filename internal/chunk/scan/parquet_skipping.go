@@ -9,7 +9,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 )
 
-// This file saves the decompression of what a few rows of a local file do not need. For a distant file, the further reads would cost more.
+// This file saves the decompression of what a few rows of a local file do not need. For a distant file, the further
+// reads would cost more.
 
 const (
 	// firstBlockSize covers the first block of zstd, and so the repetition levels of an ordinary page.
@@ -31,8 +32,12 @@ func (c *cursor) skipListPage(page *storedPage, entryCount int, row int64) (isSk
 	}
 	length, isCompressed := min(int64(header.CompressedPageSize), firstBlockSize), header.Type == parquet.DataPage
 	if !isCompressed {
-		length = min(max(int64(header.DataPageHeaderV2.V.RepetitionLevelsByteLength), 0), int64(header.CompressedPageSize))
-	} else if header.UncompressedPageSize < 2*firstBlockSize || header.DataPageHeader.V.RepetitionLevelEncoding != parquet.RLE {
+		length = min(
+			max(int64(header.DataPageHeaderV2.V.RepetitionLevelsByteLength), 0),
+			int64(header.CompressedPageSize),
+		)
+	} else if header.UncompressedPageSize < 2*firstBlockSize ||
+		header.DataPageHeader.V.RepetitionLevelEncoding != parquet.RLE {
 		return false, nil
 	}
 	data, err := column.readAt(page.dataOffset, length)
@@ -44,7 +49,8 @@ func (c *cursor) skipListPage(page *storedPage, entryCount int, row int64) (isSk
 		if err := resizeSlice(column.job, &c.pageBytes, levelsSize); err != nil {
 			return false, err
 		}
-		if !format.DecompressPrefix(c.pageBytes, levels, column.metadata.MetaData.Codec) || binary.LittleEndian.Uint32(c.pageBytes) > levelsSize-lengthPrefixSize {
+		if !format.DecompressPrefix(c.pageBytes, levels, column.metadata.MetaData.Codec) ||
+			binary.LittleEndian.Uint32(c.pageBytes) > levelsSize-lengthPrefixSize {
 			return false, nil
 		}
 		levels = c.pageBytes[lengthPrefixSize:][:binary.LittleEndian.Uint32(c.pageBytes)]

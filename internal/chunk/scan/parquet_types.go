@@ -60,13 +60,22 @@ type valueType struct {
 }
 
 func describeColumnType(element format.SchemaNode) *pb.ColumnType {
-	return &pb.ColumnType{Physical: int32(element.Type.V), Length: element.TypeLength.V, Annotation: element.GetAnnotation()}
+	return &pb.ColumnType{
+		Physical:   int32(element.Type.V),
+		Length:     element.TypeLength.V,
+		Annotation: element.GetAnnotation(),
+	}
 }
 
 // newValueType returns nil for an unsupported type.
 func newValueType(description *pb.ColumnType) *valueType {
 	annotation, physical := description.GetAnnotation(), parquet.Type(description.GetPhysical())
-	t := &valueType{description: description, name: cmp.Or(annotation, physical.String()), physical: physical, size: fixedSizes[physical]}
+	t := &valueType{
+		description: description,
+		name:        cmp.Or(annotation, physical.String()),
+		physical:    physical,
+		size:        fixedSizes[physical],
+	}
 	isInteger := t.physical == parquet.Int32 || t.physical == parquet.Int64
 	isBinary := t.physical == parquet.ByteArray || t.physical == parquet.FixedLenByteArray
 	if t.physical == parquet.FixedLenByteArray {

@@ -42,7 +42,8 @@ func (s *scan) passBoundary(nextKey int64) error {
 // reportProgress has no effect until a report is due and possible.
 func (s *scan) reportProgress() error {
 	p := &s.progress
-	if !p.isReportDue || !p.isAtBoundary || s.isSearching || p.boundaryKey <= p.reportedKey || s.jsonFilter.findUnknownField() != nil {
+	if !p.isReportDue || !p.isAtBoundary || s.isSearching || p.boundaryKey <= p.reportedKey ||
+		s.jsonFilter.findUnknownField() != nil {
 		return nil
 	}
 	if len(s.output) > 0 {

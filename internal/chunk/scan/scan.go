@@ -34,7 +34,7 @@ type Chunk struct {
 	// Open is called once for each pass, concurrently with other chunks' calls. ctx governs the Source.
 	Open func(ctx context.Context) (Source, error)
 	// ScanIndex, if not nil, is tried before Open.
-	ScanIndex ScanIndexFunc
+	ScanIndex IndexFunc
 }
 
 // Source is the file of a Chunk. Its reads must be safe for concurrent use.
@@ -163,7 +163,11 @@ type step struct {
 func (s *scan) runPass(ctx context.Context) error {
 	var cancel context.CancelFunc
 	s.ctx, cancel = context.WithCancel(ctx)
-	s.merger = merger{account: s.newJob(nil, newReadAheadShare(0)), lastKey: math.MinInt64, maxSize: s.window.maxPendingSize}
+	s.merger = merger{
+		account: s.newJob(nil, newReadAheadShare(0)),
+		lastKey: math.MinInt64,
+		maxSize: s.window.maxPendingSize,
+	}
 	close(s.merger.account.isCurrent)
 	steps := make(chan step, maxJobCount)
 	go s.startJobs(steps)

@@ -36,9 +36,18 @@ func newLocalTable(ctx context.Context, resources Resources, source Source, keyF
 	return t
 }
 
-// Compute runs work on the shared processors, within their limit of CPU time. work calls yield between its steps, and ends if that fails.
+// Compute runs work on the shared processors, within their limit of CPU time. work calls yield between its steps, and
+// ends if that fails.
 func Compute(ctx context.Context, resources Resources, work func(yield func() error) error) error {
-	return newLocalTable(ctx, resources, Source{}, "").runPieces([]task{func(j *job) error { return work(j.yieldProcessor) }}, 1)
+	return newLocalTable(
+		ctx,
+		resources,
+		Source{},
+		"",
+	).runPieces(
+		[]task{func(j *job) error { return work(j.yieldProcessor) }},
+		1,
+	)
 }
 
 // openLocalTable must be followed by closeTable, also after an error.
@@ -114,16 +123,23 @@ func listSegments(ranges ...span) (segments []span) {
 
 // visitSegment visits the rows of JSON Lines that start in a segment.
 func (t *localTable) visitSegment(j *job, segment span, visit keyedRowVisitor) error {
-	return readLines(j, t.source.File, segment.start, segment.end, segment.end-segment.start+probeSize, func(row []byte) (bool, error) {
-		key, isRow := rows.ReadKey(row, t.scan.KeyField)
-		if !isRow {
-			return false, newInvalidRowError(row)
-		}
-		if err := visit(key, row); err != nil {
-			return false, err
-		}
-		return true, j.yieldProcessor()
-	})
+	return readLines(
+		j,
+		t.source.File,
+		segment.start,
+		segment.end,
+		segment.end-segment.start+probeSize,
+		func(row []byte) (bool, error) {
+			key, isRow := rows.ReadKey(row, t.scan.KeyField)
+			if !isRow {
+				return false, newInvalidRowError(row)
+			}
+			if err := visit(key, row); err != nil {
+				return false, err
+			}
+			return true, j.yieldProcessor()
+		},
+	)
 }
 
 // valueHasher computes the index.HashValue of some fields of each row.

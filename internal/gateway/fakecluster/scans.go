@@ -31,7 +31,16 @@ func (c *Cluster) PackIndexedTables(files map[string]string) []byte {
 	file, err := tempfile.Create()
 	require.NoError(c.t, err)
 	defer file.Close()
-	require.NoError(c.t, indexscan.PackTables(c.t.Context(), file, formattest.BuildDirectory(files), "key", c.Snapshot().Dataset(Dataset).Indexes))
+	require.NoError(
+		c.t,
+		indexscan.PackTables(
+			c.t.Context(),
+			file,
+			formattest.BuildDirectory(files),
+			"key",
+			c.Snapshot().Dataset(Dataset).Indexes,
+		),
+	)
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 	require.NoError(c.t, err)
 	return data
@@ -78,13 +87,20 @@ func (w *Worker) serveScans(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (w *Worker) computeScanAnswer(request *http.Request, filter *pb.ScanRequest, target *pb.ScanTarget) (*pb.ScanAnswer, error) {
+func (w *Worker) computeScanAnswer(
+	request *http.Request,
+	filter *pb.ScanRequest,
+	target *pb.ScanTarget,
+) (*pb.ScanAnswer, error) {
 	query, err := indexscan.DecodeQuery(filter)
 	if err != nil {
 		return nil, err
 	}
 	stored := w.cluster.getContent(target.Version, 0, 0)
-	held := indexscan.Copy{File: io.NewSectionReader(bytes.NewReader(stored.data), 0, int64(len(stored.data))), Tree: bytes.NewReader(stored.tree)}
+	held := indexscan.Copy{
+		File: io.NewSectionReader(bytes.NewReader(stored.data), 0, int64(len(stored.data))),
+		Tree: bytes.NewReader(stored.tree),
+	}
 	resources := scan.Resources{
 		Processors: scan.NewProcessors(2), Budget: new(memorybudget.Budget), MaxCPUTime: time.Hour,
 		RequiredScopes: []memorybudget.Scope{{Limit: 1 << 30}},

@@ -34,7 +34,12 @@ func decodeScanTargets(text string) ([]*pb.ScanTarget, error) {
 		err = proto.Unmarshal(encoded, &decoded)
 	}
 	if count := len(decoded.Targets); err != nil || count == 0 || count > MaxScanTargetCount {
-		return nil, fmt.Errorf("invalid %s %.40q: expected 1 to %d encoded targets", TargetsParameter, text, MaxScanTargetCount)
+		return nil, fmt.Errorf(
+			"invalid %s %.40q: expected 1 to %d encoded targets",
+			TargetsParameter,
+			text,
+			MaxScanTargetCount,
+		)
 	}
 	return decoded.Targets, nil
 }
@@ -43,7 +48,12 @@ func decodeScanTargets(text string) ([]*pb.ScanTarget, error) {
 func EncodeScanAnswer(position int, answer *pb.ScanAnswer) ([]byte, error) {
 	size := proto.Size(answer)
 	header := binary.BigEndian.AppendUint32(make([]byte, 0, ScanAnswerHeaderSize+size), uint32(position))
-	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(binary.BigEndian.AppendUint32(header, uint32(size)), answer)
+	return proto.MarshalOptions{
+		UseCachedSize: true,
+	}.MarshalAppend(
+		binary.BigEndian.AppendUint32(header, uint32(size)),
+		answer,
+	)
 }
 
 // ReadScanAnswerHeader precedes the read of size bytes of a pb.ScanAnswer.

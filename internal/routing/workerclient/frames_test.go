@@ -89,7 +89,10 @@ func (f *framesFixture) sendRequest(version uint64, from, to int64) workerclient
 	receiver := make(exchangeReceiver, 1)
 	f.AddWaiter(f.target, &workerclient.Waiter{Receiver: receiver})
 	exchange := <-receiver
-	assert.NoError(f.t, exchange.SendProofRequest(workerapi.Request{Kind: workerapi.RowsProof, Version: version, From: from, To: to}))
+	assert.NoError(
+		f.t,
+		exchange.SendProofRequest(workerapi.Request{Kind: workerapi.RowsProof, Version: version, From: from, To: to}),
+	)
 	return exchange
 }
 

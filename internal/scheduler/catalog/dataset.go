@@ -71,7 +71,15 @@ type pendingRange struct {
 
 // ToProto returns the dataset's definition.
 func (d Dataset) ToProto() *pb.Dataset {
-	return &pb.Dataset{Name: d.name, Replicas: uint32(d.replicas), KeyField: d.keyField, Format: d.format, Deleted: d.isDeleted, Parts: d.allowsParts, Indexes: d.indexes}
+	return &pb.Dataset{
+		Name:     d.name,
+		Replicas: uint32(d.replicas),
+		KeyField: d.keyField,
+		Format:   d.format,
+		Deleted:  d.isDeleted,
+		Parts:    d.allowsParts,
+		Indexes:  d.indexes,
+	}
 }
 
 // IsDeleted reports whether the dataset's deletion is visible.
@@ -217,10 +225,22 @@ func (c *Catalog) RequireDatasetRecord(name string) (Dataset, error) {
 func (c *Catalog) addDataset(record *pb.CatalogDataset) Dataset {
 	definition := record.GetDefinition()
 	dataset := Dataset{&datasetRow{
-		id: record.GetId(), name: definition.GetName(), keyField: definition.GetKeyField(), replicas: int(definition.GetReplicas()), format: definition.GetFormat(),
-		createdAt: record.GetCreatedAt(), createdSequence: record.GetCreatedSequence(), hasExplicitFormat: record.GetExplicitFormat(),
-		isDeleted: definition.GetDeleted(), deletedBy: record.GetDeletedBy(), previousDeletion: record.GetPreviousDeletion(), lastChange: record.GetLastChange(),
-		allowsParts: definition.Parts, indexes: definition.GetIndexes(), frozenHashGeneration: record.FrozenHashGeneration, writtenEnd: *cmp.Or(record.WrittenEnd, &allKeys.start),
+		id:                   record.GetId(),
+		name:                 definition.GetName(),
+		keyField:             definition.GetKeyField(),
+		replicas:             int(definition.GetReplicas()),
+		format:               definition.GetFormat(),
+		createdAt:            record.GetCreatedAt(),
+		createdSequence:      record.GetCreatedSequence(),
+		hasExplicitFormat:    record.GetExplicitFormat(),
+		isDeleted:            definition.GetDeleted(),
+		deletedBy:            record.GetDeletedBy(),
+		previousDeletion:     record.GetPreviousDeletion(),
+		lastChange:           record.GetLastChange(),
+		allowsParts:          definition.Parts,
+		indexes:              definition.GetIndexes(),
+		frozenHashGeneration: record.FrozenHashGeneration,
+		writtenEnd:           *cmp.Or(record.WrittenEnd, &allKeys.start),
 	}}
 	c.datasets.Set(dataset.id, dataset)
 	c.updateDatasetDigest(dataset)

@@ -35,14 +35,31 @@ func (c *Catalog) ResolveCreateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	}
 	maxLength := maxKeyFieldLength
 	if needsTables {
-		if maxLength, definition.Format = maxKeyFieldsLength, cmp.Or(definition.GetFormat(), format.Zip); definition.GetFormat() != format.Zip {
-			return nil, Errorf(Invalid, "a key field that names tables needs the format zip, not %s", format.GetName(definition.GetFormat()))
+		if maxLength, definition.Format = maxKeyFieldsLength, cmp.Or(
+			definition.GetFormat(),
+			format.Zip,
+		); definition.GetFormat() != format.Zip {
+			return nil, Errorf(
+				Invalid,
+				"a key field that names tables needs the format zip, not %s",
+				format.GetName(definition.GetFormat()),
+			)
 		}
 	}
 	if len(definition.GetKeyField()) > maxLength {
-		return nil, Errorf(Invalid, "the key field has %d bytes, expected at most %d", len(definition.GetKeyField()), maxLength)
+		return nil, Errorf(
+			Invalid,
+			"the key field has %d bytes, expected at most %d",
+			len(definition.GetKeyField()),
+			maxLength,
+		)
 	}
-	if definition.Format, err = resolveIndexes(nil, request.GetIndexes(), definition.GetFormat(), formatUnknown); err != nil {
+	if definition.Format, err = resolveIndexes(
+		nil,
+		request.GetIndexes(),
+		definition.GetFormat(),
+		formatUnknown,
+	); err != nil {
 		return nil, err
 	}
 	if err := validateReplicas(definition.GetReplicas()); err != nil {
@@ -68,7 +85,13 @@ func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	if err != nil {
 		return nil, err
 	}
-	update := &pb.Dataset{Name: dataset.name, Replicas: request.GetReplicas(), Format: chunkFormat, Parts: request.Parts, Indexes: request.GetIndexes()}
+	update := &pb.Dataset{
+		Name:     dataset.name,
+		Replicas: request.GetReplicas(),
+		Format:   chunkFormat,
+		Parts:    request.Parts,
+		Indexes:  request.GetIndexes(),
+	}
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: update}}, nil
 }
 
@@ -134,7 +157,11 @@ func (d Dataset) repeatDefinition(definition *pb.Dataset) error {
 		return Errorf(AlreadyExists, "dataset %q already exists, and does not have parts=%t: use `dataset set --parts`", d.name, definition.GetParts())
 	}
 	if !areIndexesEqual(mergeIndexes(d.indexes, definition.GetIndexes()), d.indexes) {
-		return Errorf(AlreadyExists, "dataset %q already exists, and has other indexes: use `dataset set --index`", d.name)
+		return Errorf(
+			AlreadyExists,
+			"dataset %q already exists, and has other indexes: use `dataset set --index`",
+			d.name,
+		)
 	}
 	if chunkFormat := definition.GetFormat(); chunkFormat != formatUnknown {
 		if chunkFormat != d.format {

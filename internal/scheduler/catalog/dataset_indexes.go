@@ -11,15 +11,20 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file holds the indexes that a dataset declares. Publishers build them, so the catalog only passes the declaration on.
+// This file holds the indexes that a dataset declares. Publishers build them, so the catalog only passes the
+// declaration on.
 
 // maxIndexesSize limits the names of one dataset's indexes, which every snapshot carries.
 const maxIndexesSize = 4 << 10
 
-// mergeIndexes replaces the indexes of the tables that update names. The result is sorted by table, and has none without a field.
+// mergeIndexes replaces the indexes of the tables that update names. The result is sorted by table, and has none
+// without a field.
 func mergeIndexes(current, update []*pb.TableIndexes) []*pb.TableIndexes {
 	merged := slices.Concat(update, current)
-	slices.SortStableFunc(merged, func(a, b *pb.TableIndexes) int { return strings.Compare(a.GetTable(), b.GetTable()) })
+	slices.SortStableFunc(
+		merged,
+		func(a, b *pb.TableIndexes) int { return strings.Compare(a.GetTable(), b.GetTable()) },
+	)
 	merged = slices.CompactFunc(merged, func(a, b *pb.TableIndexes) bool { return a.GetTable() == b.GetTable() })
 	return slices.DeleteFunc(merged, func(declared *pb.TableIndexes) bool { return len(declared.GetFields()) == 0 })
 }
@@ -30,8 +35,12 @@ func areIndexesEqual(a, b []*pb.TableIndexes) bool {
 	})
 }
 
-// resolveIndexes validates an update, and returns the format to set with it. Indexes make a dataset without a format one of tables.
-func resolveIndexes(current, update []*pb.TableIndexes, requestedFormat, currentFormat pb.ChunkFormat) (pb.ChunkFormat, error) {
+// resolveIndexes validates an update, and returns the format to set with it. Indexes make a dataset without a format
+// one of tables.
+func resolveIndexes(
+	current, update []*pb.TableIndexes,
+	requestedFormat, currentFormat pb.ChunkFormat,
+) (pb.ChunkFormat, error) {
 	if err := validateIndexes(update); err != nil {
 		return formatUnknown, Errorf(Invalid, "%v", err)
 	}
@@ -41,11 +50,20 @@ func resolveIndexes(current, update []*pb.TableIndexes, requestedFormat, current
 	}
 	switch chunkFormat := cmp.Or(requestedFormat, currentFormat); {
 	case size > maxIndexesSize:
-		return formatUnknown, Errorf(Invalid, "the names of the indexes have %d bytes, expected at most %d", size, maxIndexesSize)
+		return formatUnknown, Errorf(
+			Invalid,
+			"the names of the indexes have %d bytes, expected at most %d",
+			size,
+			maxIndexesSize,
+		)
 	case size == 0 || chunkFormat == format.Zip:
 		return requestedFormat, nil
 	case chunkFormat != formatUnknown:
-		return formatUnknown, Errorf(Invalid, "an index needs a dataset of tables, whose format is zip, not %s", format.GetName(chunkFormat))
+		return formatUnknown, Errorf(
+			Invalid,
+			"an index needs a dataset of tables, whose format is zip, not %s",
+			format.GetName(chunkFormat),
+		)
 	}
 	return format.Zip, nil
 }

@@ -11,7 +11,13 @@ import (
 
 // A receiver allocates no more than the size that an accepted header states.
 func FuzzFramesStayWithinTheirLimits(f *testing.F) {
-	f.Add(AppendRequest(nil, 3, workerapi.Request{Kind: workerapi.RowsProof, Version: 1, From: math.MinInt64, To: math.MaxInt64}))
+	f.Add(
+		AppendRequest(
+			nil,
+			3,
+			workerapi.Request{Kind: workerapi.RowsProof, Version: 1, From: math.MinInt64, To: math.MaxInt64},
+		),
+	)
 	for _, header := range []AnswerHeader{{SlotCount - 1, 200, MaxBodySize}, {SlotCount, 200, 0}, {0, 200, MaxBodySize + 1}} {
 		f.Add(header.appendTo(nil))
 	}

@@ -31,7 +31,11 @@ type bufferedAnswer struct {
 	frame []byte
 }
 
-func (c *serverConnection) callHandler(ctx context.Context, cancel context.CancelFunc, request workerapi.Request) (answer *bufferedAnswer) {
+func (c *serverConnection) callHandler(
+	ctx context.Context,
+	cancel context.CancelFunc,
+	request workerapi.Request,
+) (answer *bufferedAnswer) {
 	answer = bufferedAnswers.Get().(*bufferedAnswer)
 	answer.ctx, answer.cancel = ctx, cancel
 	answer.connection, _ = c.writer.Connection.NetConn().(*socket.Conn)

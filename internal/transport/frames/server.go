@@ -98,7 +98,12 @@ func (c *serverConnection) serveBatch(ctx context.Context, input []byte) (isVali
 }
 
 // serveRequest appends the answer, or starts the handler that will send it.
-func (c *serverConnection) serveRequest(ctx context.Context, output []byte, slot uint8, request workerapi.Request) []byte {
+func (c *serverConnection) serveRequest(
+	ctx context.Context,
+	output []byte,
+	slot uint8,
+	request workerapi.Request,
+) []byte {
 	if request.Kind == 0 {
 		if cancel := c.running[slot].Swap(nil); cancel != nil {
 			(*cancel)()

@@ -57,7 +57,10 @@ type scanTable struct {
 
 func newScanTable() *scanTable {
 	count := runtime.GOMAXPROCS(0)
-	return &scanTable{processors: scan.NewProcessors(count), rowReaders: scan.NewProcessors(min(count+2, maxRowReaderCount*4/3+1))}
+	return &scanTable{
+		processors: scan.NewProcessors(count),
+		rowReaders: scan.NewProcessors(min(count+2, maxRowReaderCount*4/3+1)),
+	}
 }
 
 // scanRequest is a request that has been admitted.
@@ -76,11 +79,19 @@ func (t *scanTable) admitRequest(r *response) (*scanRequest, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.requests.isBelowShare(r.gateway, maxScanRequestCount) {
-		return nil, newStatusError(workerapi.StatusOverloaded, "this gateway has its share of the worker's %d scan requests", maxScanRequestCount)
+		return nil, newStatusError(
+			workerapi.StatusOverloaded,
+			"this gateway has its share of the worker's %d scan requests",
+			maxScanRequestCount,
+		)
 	}
 	t.requests.addSlot(r.gateway)
 	return &scanRequest{response: r, table: t, isAlone: t.requests.counts[r.gateway] == 1, resources: scan.Resources{
-		Processors: t.processors, Budget: &t.budget, RequiredScopes: scanPageScopes, MaxCPUTime: maxScanCPUTime, Client: fmt.Sprint(r.gateway),
+		Processors:     t.processors,
+		Budget:         &t.budget,
+		RequiredScopes: scanPageScopes,
+		MaxCPUTime:     maxScanCPUTime,
+		Client:         fmt.Sprint(r.gateway),
 	}}, nil
 }
 
@@ -95,7 +106,10 @@ func (r *scanRequest) runWithMemory(size int64, work func() error) error {
 	if r.isAlone && size <= maxShortScanSize {
 		return work()
 	}
-	scopes := []memorybudget.Scope{{Description: r.resources.Client, Limit: scanAnswerScope.Limit, MaxHeldPerFree: 3}, scanAnswerScope}
+	scopes := []memorybudget.Scope{
+		{Description: r.resources.Client, Limit: scanAnswerScope.Limit, MaxHeldPerFree: 3},
+		scanAnswerScope,
+	}
 	if err := r.table.budget.AddBytes(scopes, int(size)); err != nil {
 		return err
 	}
@@ -109,7 +123,12 @@ func (s *Server) serveScans(response *response, targets []*pb.ScanTarget) error 
 	}
 	bodySize := response.request.ContentLength
 	if bodySize < 0 || bodySize > workerapi.MaxScanBodySize {
-		return newStatusError(http.StatusBadRequest, "the Content-Length of a scan is %d, expected 0 to %d", bodySize, workerapi.MaxScanBodySize)
+		return newStatusError(
+			http.StatusBadRequest,
+			"the Content-Length of a scan is %d, expected 0 to %d",
+			bodySize,
+			workerapi.MaxScanBodySize,
+		)
 	}
 	r, err := s.scans.admitRequest(response)
 	if err != nil {
@@ -137,7 +156,11 @@ func (s *Server) serveScans(response *response, targets []*pb.ScanTarget) error 
 
 func (r *scanRequest) readFilter() error {
 	body, decoded := make([]byte, r.request.ContentLength), &pb.ScanRequest{}
-	_ = http.NewResponseController(r.writer).SetReadDeadline(r.deadline) // Only writers without a connection lack deadlines.
+	_ = http.NewResponseController(
+		r.writer,
+	).SetReadDeadline(
+		r.deadline,
+	) // Only writers without a connection lack deadlines.
 	if _, err := io.ReadFull(r.request.Body, body); err != nil {
 		return err
 	}
@@ -164,7 +187,10 @@ func (r *scanRequest) serveTarget(ctx context.Context, position int, target *pb.
 	if err == nil || ctx.Err() != nil {
 		return errors.Join(sendErr, ctx.Err())
 	}
-	answer := &pb.ScanAnswer{Outcome: pb.ScanOutcome_SCAN_OUTCOME_DECLINED, Message: strings.ToValidUTF8(fmt.Sprintf("%.*s", maxScanMessageSize, err), "?")}
+	answer := &pb.ScanAnswer{
+		Outcome: pb.ScanOutcome_SCAN_OUTCOME_DECLINED,
+		Message: strings.ToValidUTF8(fmt.Sprintf("%.*s", maxScanMessageSize, err), "?"),
+	}
 	_, isRefused := errors.AsType[*memorybudget.LimitError](err)
 	switch {
 	case isRefused || errors.Is(err, scan.ErrNoMemory):
@@ -187,7 +213,12 @@ func (r *scanRequest) computeAnswer(ctx context.Context, target *pb.ScanTarget) 
 	if err != nil {
 		return nil, err
 	}
-	lookup, err := r.query.LookUp(ctx, r.resources, indexscan.Copy{File: io.NewSectionReader(pin, 0, pin.Size()), Tree: tree}, target)
+	lookup, err := r.query.LookUp(
+		ctx,
+		r.resources,
+		indexscan.Copy{File: io.NewSectionReader(pin, 0, pin.Size()), Tree: tree},
+		target,
+	)
 	if errors.Is(err, proof.ErrCorruptTree) {
 		pin.DiscardTree()
 	}

@@ -33,24 +33,48 @@ func packIndexedRows(t *testing.T, seed uint64) string {
 	require.NoError(t, err)
 	defer file.Close()
 	directory := formattest.BuildDirectory(map[string]string{"logs.jsonl": formattest.BuildRandomRows(0, 2000, seed)})
-	require.NoError(t, indexscan.PackTables(t.Context(), file, directory, "key", []*pb.TableIndexes{{Table: "logs", Fields: []string{"key"}}}))
+	require.NoError(
+		t,
+		indexscan.PackTables(
+			t.Context(),
+			file,
+			directory,
+			"key",
+			[]*pb.TableIndexes{{Table: "logs", Fields: []string{"key"}}},
+		),
+	)
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 	require.NoError(t, err)
 	return string(data)
 }
 
 func newScanFilter() *pb.ScanRequest {
-	return indexscan.NewQuery("logs", "key", scan.Filter{Conditions: []scan.Condition{{Path: []string{"key"}, Values: []string{"1000"}}}}).ToProto()
+	return indexscan.NewQuery(
+		"logs",
+		"key",
+		scan.Filter{Conditions: []scan.Condition{{Path: []string{"key"}, Values: []string{"1000"}}}},
+	).ToProto()
 }
 
 // newScanRequest takes a role and a name as caller.
-func newScanRequest(ctx context.Context, caller string, filter *pb.ScanRequest, maxSize int64, versions ...uint64) *http.Request {
+func newScanRequest(
+	ctx context.Context,
+	caller string,
+	filter *pb.ScanRequest,
+	maxSize int64,
+	versions ...uint64,
+) *http.Request {
 	var targets []*pb.ScanTarget
 	for _, version := range versions {
 		targets = append(targets, &pb.ScanTarget{Version: version, To: 2000, MaxSize: maxSize})
 	}
 	body, _ := proto.Marshal(filter)
-	request := httptest.NewRequestWithContext(ctx, http.MethodPost, workerapi.Request{Kind: workerapi.Scan, Targets: targets}.GetPath(), bytes.NewReader(body))
+	request := httptest.NewRequestWithContext(
+		ctx,
+		http.MethodPost,
+		workerapi.Request{Kind: workerapi.Scan, Targets: targets}.GetPath(),
+		bytes.NewReader(body),
+	)
 	role, name, _ := strings.Cut(caller, " ")
 	request.Header = http.Header{"Role": {role}, "Name": {name}}
 	return request
@@ -78,13 +102,19 @@ func TestEachTargetOfAScanHasItsOwnOutcome(t *testing.T) {
 	// Equal objects would share one file.
 	intact, damaged := packIndexedRows(t, 1), packIndexedRows(t, 2)
 	var corruptVersion atomic.Uint64
-	config := queryserver.Config{GetCaller: getScanCaller, OnCorrupt: func(version uint64, _ error) { corruptVersion.Store(version) }}
+	config := queryserver.Config{
+		GetCaller: getScanCaller,
+		OnCorrupt: func(version uint64, _ error) { corruptVersion.Store(version) },
+	}
 	f := newFixture(t, config, intact, damaged, "no archive")
 	f.damageByte(t, 2, int64(strings.Index(damaged, `{"key":1000,`)))
 	status, outcomes := f.runScans(t, newScanRequest(t.Context(), "gateway a", newScanFilter(), 1<<20, 1, 2, 3, 4))
 	assert.Equal(t, http.StatusOK, status)
 	assert.Equal(t, map[int]pb.ScanOutcome{
-		0: pb.ScanOutcome_SCAN_OUTCOME_ROWS, 1: pb.ScanOutcome_SCAN_OUTCOME_NOT_HELD, 2: pb.ScanOutcome_SCAN_OUTCOME_PAGES, 3: pb.ScanOutcome_SCAN_OUTCOME_NOT_HELD,
+		0: pb.ScanOutcome_SCAN_OUTCOME_ROWS,
+		1: pb.ScanOutcome_SCAN_OUTCOME_NOT_HELD,
+		2: pb.ScanOutcome_SCAN_OUTCOME_PAGES,
+		3: pb.ScanOutcome_SCAN_OUTCOME_NOT_HELD,
 	}, outcomes)
 	assert.EqualValues(t, 2, corruptVersion.Load())
 	_, outcomes = f.runScans(t, newScanRequest(t.Context(), "gateway a", newScanFilter(), 100, 1))
@@ -113,7 +143,12 @@ func TestGatewayThatReadsNoScanLeavesOthersTheirShare(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			var stalled sync.WaitGroup
 			for range 256 {
-				writer := &observedWriter{httptest.NewRecorder(), ctx, cancel, func(ctx context.Context) { <-ctx.Done() }}
+				writer := &observedWriter{
+					httptest.NewRecorder(),
+					ctx,
+					cancel,
+					func(ctx context.Context) { <-ctx.Done() },
+				}
 				stalled.Go(func() {
 					defer func() { _ = recover() }() // That is the abort.
 					f.ServeHTTP(writer, newScanRequest(ctx, "gateway greedy", newScanFilter(), maxSize, 1))
@@ -123,8 +158,15 @@ func TestGatewayThatReadsNoScanLeavesOthersTheirShare(t *testing.T) {
 					break
 				}
 			}
-			status, outcomes := f.runScans(t, newScanRequest(t.Context(), "gateway greedy", newScanFilter(), maxSize, 1))
-			assert.True(t, status == workerapi.StatusOverloaded || outcomes[0] == pb.ScanOutcome_SCAN_OUTCOME_OVERLOADED, name)
+			status, outcomes := f.runScans(
+				t,
+				newScanRequest(t.Context(), "gateway greedy", newScanFilter(), maxSize, 1),
+			)
+			assert.True(
+				t,
+				status == workerapi.StatusOverloaded || outcomes[0] == pb.ScanOutcome_SCAN_OUTCOME_OVERLOADED,
+				name,
+			)
 			_, outcomes = f.runScans(t, newScanRequest(t.Context(), "gateway other", newScanFilter(), maxSize, 1))
 			assert.Equal(t, pb.ScanOutcome_SCAN_OUTCOME_ROWS, outcomes[0], name)
 			cancel()
