@@ -1,7 +1,7 @@
 // Package scheduler runs one of a cluster's three schedulers. It only connects its subpackages:
 //
 //   - catalog and placement are the replicated state, and checkpoint is its encoding.
-//   - schedulercore, objectcore and planner make every decision, without I/O. driver runs them on consensus, the Raft node.
+//   - schedulercore, objectcore, planner and quarantine make every decision, without I/O. driver runs them on consensus, the Raft node.
 //   - apiserver, nodeserver, usageserver, dashboard and gauges answer requests, within the limits of handshake and calllimit.
 //   - objectcheck, workercheck, reports and archiver execute the core's actions.
 //   - recovery continues from the archive or from a backup, and conversion from the log of an earlier release.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -44,10 +45,10 @@ func (p *schedulerProcess) Probe(probe schedulercore.Probe) {
 	p.askWorker(p.s.workersByName[probe.Target.GetName()], probe.Target.GetRelays(), probe.IsAwaited, func(err error) { p.scheduler.ProbeFinished(probe, err, p.readClock()) })
 }
 
-func (p *schedulerProcess) AuditWorker(audit schedulercore.Audit) {
+func (p *schedulerProcess) AuditWorker(audit quarantine.Audit) {
 	host := p.s.workersByName[audit.Name]
 	p.askWorker(host, audit.Relays, false, func(err error) {
-		result := schedulercore.AuditResult{Outcome: schedulercore.AuditInconclusive, Err: errNoAnswer}
+		result := quarantine.AuditResult{Outcome: quarantine.AuditInconclusive, Err: errNoAnswer}
 		if err == nil && host.process != nil && !host.isDiskHanging() {
 			result = host.process.answerAudit(audit)
 		}
@@ -55,16 +56,16 @@ func (p *schedulerProcess) AuditWorker(audit schedulercore.Audit) {
 	})
 }
 
-func (p *workerProcess) answerAudit(audit schedulercore.Audit) schedulercore.AuditResult {
+func (p *workerProcess) answerAudit(audit quarantine.Audit) quarantine.AuditResult {
 	defer p.armTimer()
 	for _, stored := range audit.Copies {
 		_, isIntact := p.readFile(stored.Version)
 		if p.host.isForging() {
-			return schedulercore.AuditResult{Outcome: schedulercore.AuditFailed, Version: stored.Version, Err: errInvalidRead}
+			return quarantine.AuditResult{Outcome: quarantine.AuditFailed, Version: stored.Version, Err: errInvalidRead}
 		}
 		if !isIntact {
-			return schedulercore.AuditResult{Outcome: schedulercore.AuditInconclusive, Version: stored.Version, Err: errInvalidRead}
+			return quarantine.AuditResult{Outcome: quarantine.AuditInconclusive, Version: stored.Version, Err: errInvalidRead}
 		}
 	}
-	return schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}
+	return quarantine.AuditResult{Outcome: quarantine.AuditPassed}
 }

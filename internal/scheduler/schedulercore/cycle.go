@@ -62,7 +62,7 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	}
 	l.addWorkerOperations(step)
 	l.objects.AddOperations(step)
-	l.addQuarantineOperations(step)
+	l.faults.AddOperations(step)
 	for _, change := range l.state.ListDecisionsToWithdraw() {
 		if !step.IsFull() {
 			step.Add(&pb.Operation{Kind: placement.OpWithdrawDecision, Change: change.ID()})

@@ -127,14 +127,14 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		return
 	}
 	l.gateways.removeSilentRead(report)
-	tracker.site, tracker.relayAddress = truncateMessage(report.GetSite()), parseRelayAddress(report.GetRelayAddress())
+	tracker.site, tracker.relayAddress = nodeprotocol.TruncateMessage(report.GetSite()), parseRelayAddress(report.GetRelayAddress())
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported, tracker.transferNumber, tracker.oldestReadable = true, report.GetTransferNumber(), report.GetOldestReadable()
 	l.observeGatewayLease(tracker, report.GetBarrierRequested(), now)
 	// A recovery reassigns the IDs of workers.
 	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
 		l.requestProbes(tracker, report.GetProbeRequests(), now)
-		l.receiveGatewayFaults(tracker, report, now)
+		l.faults.ReceiveGatewayReport(tracker, report, now)
 	}
 	l.planner.ObserveReads(report, now)
 }

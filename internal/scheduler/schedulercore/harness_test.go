@@ -18,6 +18,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -40,7 +41,7 @@ type harness struct {
 
 	// checks and audits hold the requests that the test has not answered.
 	checks     []objectcore.Check
-	audits     []schedulercore.Audit
+	audits     []quarantine.Audit
 	cycleCount int
 
 	// overdueNames has an element for each time that a worker became overdue.
@@ -206,7 +207,7 @@ func (h *harness) CheckObject(check objectcore.Check) {
 	}
 }
 
-func (h *harness) AuditWorker(audit schedulercore.Audit) { h.audits = append(h.audits, audit) }
+func (h *harness) AuditWorker(audit quarantine.Audit) { h.audits = append(h.audits, audit) }
 
 func (h *harness) readWallClock() time.Time { return time.Unix(1e9, 0).Add(h.now + h.wallClockOffset) }
 

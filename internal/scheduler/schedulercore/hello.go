@@ -48,7 +48,7 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	isUnused := !isGateway || hello.GetApplied() != 0
 	if canChangeCluster := hello.GetHasNoChunks() && (c.wasRestored() || c.hasPublished() && isUnused); c.namesOtherCluster(hello) && !canChangeCluster {
 		expiresAt := now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()
-		node := foreignNode{name: name, clusterID: truncateMessage(hello.GetClusterId()), expiresAt: expiresAt, epoch: nodeprotocol.GetEpoch(hello.GetApplied())}
+		node := foreignNode{name: name, clusterID: nodeprotocol.TruncateMessage(hello.GetClusterId()), expiresAt: expiresAt, epoch: nodeprotocol.GetEpoch(hello.GetApplied())}
 		if c.isAuthentic(hello.GetClusterId(), hello.GetArchiveProof()) {
 			node.provenEpoch = nodeprotocol.GetEpoch(hello.GetArchiveProof().GetEpochStart())
 			c.provenForeignWorker = foreignNode{clusterID: hello.GetClusterId(), expiresAt: expiresAt}

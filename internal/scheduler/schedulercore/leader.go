@@ -10,6 +10,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -26,7 +27,7 @@ type leader struct {
 	workers   workerTable
 	gateways  gatewayTable
 	objects   *objectcore.Tracker
-	faults    faultTable
+	faults    *quarantine.Tracker[*gatewayTracker]
 
 	timelines timelineTable
 	// lastSubmittedChange is the catalog's last change before the current commit.
@@ -103,9 +104,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 		// An overload that continues is reported again within this time.
 		l.grace.overloadEndsAt = now + l.settings.HeartbeatInterval
 	}
-	for worker := range current.Workers() {
-		l.observeQuarantine(worker)
-	}
+	l.faults = quarantine.NewTracker(current, observedFleet{l}, core.config.Session)
 	for version := range current.UnsettledVersions() {
 		l.objects.ObserveVersion(version)
 	}

@@ -76,8 +76,6 @@ type workerTracker struct {
 	// unregisteredReportAt is the time of the last report of a session that awaits its registration, or zero
 	// if that report had a disk error. Only status queries use it.
 	unregisteredReportAt time.Duration
-	// hasWorkingDisk means that the last report of this term had no disk error.
-	hasWorkingDisk bool
 	// minEvidenceNumber is the commit of the worker's last return from the dead or from
 	// quarantine. A node that has not applied it has only outdated evidence.
 	minEvidenceNumber uint64
@@ -169,7 +167,7 @@ func (l *leader) observeWorkerStatus(worker placement.Worker, now time.Duration)
 		t.setVerdict(tracker, placement.Dead)
 	}
 	t.markChanged(tracker)
-	l.observeQuarantine(worker)
+	l.faults.ObserveWorker(worker)
 	if worker.Liveness() != placement.Dead {
 		tracker.minEvidenceNumber = min(tracker.minEvidenceNumber, l.state.Number())
 	}

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -14,7 +15,7 @@ import (
 // ObjectChecked answers Inspector.CheckObject, and takes ownership of the report.
 func (c *Core) ObjectChecked(report *pb.ObjectReport, now time.Duration) {
 	c.objectSlots.Release(report.GetVersion())
-	report.Error = truncateMessage(report.GetError())
+	report.Error = nodeprotocol.TruncateMessage(report.GetError())
 	if l := c.leader; l != nil {
 		// Behind a batch's delay, a cycle could start the check again.
 		l.receiveObjectReport(report, now)

@@ -8,6 +8,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -122,7 +123,7 @@ func (l *leader) observeTunnels(tracker *workerTracker, addresses []string, now 
 // probeWorker probes a worker that no scheduler has reached in this incarnation, that a gateway cannot reach, or whose last probe is too old.
 func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
 	r, worker := &tracker.reachability, tracker.worker
-	expireGatewayReports(r.probeRequests, l.settings.HeartbeatInterval, now)
+	quarantine.ExpireGatewayReports(r.probeRequests, l.settings.HeartbeatInterval, now)
 	isRequested := (!worker.IsReachable() || len(r.probeRequests) > 0) && now >= r.nextProbeAt
 	isDue := (isRequested || l.isProbeOutdated(tracker, now)) && r.probeResult == nil
 	usesTunnels := tracker.needsTunnels() && len(r.tunnels) > 0
@@ -157,7 +158,7 @@ func (c *Core) ProbeFinished(probe Probe, err error, now time.Duration) {
 		if err == nil {
 			return ""
 		}
-		return truncateMessage(prefix + ": " + err.Error())
+		return nodeprotocol.TruncateMessage(prefix + ": " + err.Error())
 	}
 	switch address := tracker.worker.Spec().GetAddress(); {
 	case probe.Kind == AddressProbe && nodeprotocol.IsRelayedAddress(address):

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -40,10 +40,10 @@ func (h *harness) reportFaults(faults []*pb.WorkerFault, applied uint64, gateway
 }
 
 // answerAudits gives every audit the outcome for a duration, and returns their number.
-func (h *harness) answerAudits(outcome schedulercore.AuditOutcome, duration time.Duration) (auditCount int) {
+func (h *harness) answerAudits(outcome quarantine.AuditOutcome, duration time.Duration) (auditCount int) {
 	for range duration / time.Second {
 		for _, audit := range h.audits {
-			h.core.AuditFinished(audit, schedulercore.AuditResult{Outcome: outcome, Version: audit.Copies[0].Version, Err: errors.New("invalid proof")}, h.now)
+			h.core.AuditFinished(audit, quarantine.AuditResult{Outcome: outcome, Version: audit.Copies[0].Version, Err: errors.New("invalid proof")}, h.now)
 		}
 		auditCount, h.audits = auditCount+len(h.audits), nil
 		h.runFor(time.Second)
@@ -52,7 +52,7 @@ func (h *harness) answerAudits(outcome schedulercore.AuditOutcome, duration time
 }
 
 func TestFalseAccusationsQuarantineNoWorker(t *testing.T) {
-	for _, outcome := range []schedulercore.AuditOutcome{schedulercore.AuditPassed, schedulercore.AuditInconclusive} {
+	for _, outcome := range []quarantine.AuditOutcome{quarantine.AuditPassed, quarantine.AuditInconclusive} {
 		h, auditCount := newServingHarness(t), 0
 		h.workers[1].findings.PeerFaults, h.workers[2].findings.PeerFaults = h.buildFaults(0), h.buildFaults(0)
 		for range 150 {
@@ -74,7 +74,7 @@ func TestUnansweredReadsQuarantineOnlyThroughAnAudit(t *testing.T) {
 	h.runFor(3 * time.Second)
 	require.False(t, h.getRecord(0).IsQuarantined())
 	require.Len(t, h.audits, 1)
-	h.answerAudits(schedulercore.AuditFailed, 3*time.Second)
+	h.answerAudits(quarantine.AuditFailed, 3*time.Second)
 	assert.True(t, h.getRecord(0).IsQuarantined())
 }
 
@@ -96,17 +96,17 @@ func TestOutvotedWorkerIsNamedButNotQuarantined(t *testing.T) {
 func TestFailedAuditQuarantinesUntilOnePasses(t *testing.T) {
 	h := newServingHarness(t)
 	h.workers[1].findings.PeerFaults = h.buildFaults(0)
-	h.answerAudits(schedulercore.AuditFailed, 4*time.Second)
+	h.answerAudits(quarantine.AuditFailed, 4*time.Second)
 	h.workers[1].findings.Reset()
 	require.Len(t, h.getStatus().GetFaultyWorkers(), 1)
 	assert.Contains(t, h.getStatus().GetFaultyWorkers()[0].GetReason(), "invalid proof")
 	assert.EqualValues(t, 1, h.getStatus().GetChunksBelowFloor())
 
 	h.restartFromCheckpoint()
-	h.answerAudits(schedulercore.AuditFailed, time.Minute)
-	h.answerAudits(schedulercore.AuditInconclusive, 5*time.Minute)
+	h.answerAudits(quarantine.AuditFailed, time.Minute)
+	h.answerAudits(quarantine.AuditInconclusive, 5*time.Minute)
 	require.True(t, h.getRecord(0).IsQuarantined())
-	h.answerAudits(schedulercore.AuditPassed, 125*time.Second)
+	h.answerAudits(quarantine.AuditPassed, 125*time.Second)
 	assert.True(t, h.getRecord(0).IsEligible())
 }
 
@@ -125,9 +125,9 @@ func (h *harness) requireQuarantineDurations(t *testing.T, durations ...time.Dur
 		applied := h.machine.State().Number()
 		h.reportFaults(h.buildFaults(0), applied, "a", "b")
 		h.restartFromCheckpoint()
-		h.answerAudits(schedulercore.AuditPassed, duration-3*time.Second)
+		h.answerAudits(quarantine.AuditPassed, duration-3*time.Second)
 		require.True(t, h.getRecord(0).IsQuarantined(), "before %s", duration)
-		h.answerAudits(schedulercore.AuditPassed, 10*time.Second)
+		h.answerAudits(quarantine.AuditPassed, 10*time.Second)
 		h.reportFaults(h.buildFaults(0), applied, "a", "b")
 		require.False(t, h.getRecord(0).IsQuarantined(), "after %s, with reports that precede the release", duration)
 	}
@@ -144,11 +144,11 @@ func TestGatewaysAloneQuarantineAtMostAThirdOfTheFleet(t *testing.T) {
 func TestDiskErrorQuarantinesWhileItLasts(t *testing.T) {
 	h := newServingHarness(t)
 	h.workers[0].findings.DiskError = "fsync hangs"
-	h.answerAudits(schedulercore.AuditPassed, 5*time.Minute)
+	h.answerAudits(quarantine.AuditPassed, 5*time.Minute)
 	assert.Equal(t, "disk error: fsync hangs", h.getRecord(0).QuarantineReason())
 	assert.Zero(t, h.getRecord(0).QuarantineCount(), "a disk error lengthens no later quarantine")
 	assert.Greater(t, h.machine.State().Elapsed()-h.getRecord(0).QuarantineChangedAt(), 290*time.Second, "it was never released")
 	h.workers[0].findings.Reset()
-	h.answerAudits(schedulercore.AuditPassed, 5*time.Second)
+	h.answerAudits(quarantine.AuditPassed, 5*time.Second)
 	assert.True(t, h.getRecord(0).IsEligible())
 }

@@ -3,12 +3,12 @@ package schedulercore
 import (
 	"fmt"
 	"math"
-	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -110,16 +110,6 @@ func (l *leader) isProbeOutdated(tracker *workerTracker, now time.Duration) bool
 	return tracker.worker.IsReachable() && (now >= r.periodicProbeAt || isReturning || tracker.awaitsProbe(now))
 }
 
-// truncateMessage makes a text fit for the log: short, and valid UTF-8.
-func truncateMessage(message string) string {
-	const maxMessageBytes = 400
-	if len(message) > maxMessageBytes {
-		// A substring would keep the whole message in memory.
-		message = strings.Clone(message[:maxMessageBytes])
-	}
-	return strings.ToValidUTF8(message, "")
-}
-
 // detectReturn discards what other nodes found while a dead worker was silent.
 func (l *leader) detectReturn(tracker *workerTracker, now time.Duration) {
 	if tracker.worker.Liveness() == placement.Dead && now-tracker.reportedAt > l.settings.SilenceTimeout() {
@@ -141,7 +131,7 @@ func (l *leader) findAccusedWorker(id uint32, applied uint64) *workerTracker {
 
 // countReportingGateways takes a name as one gateway, which counts if failures has most of its processes.
 func (l *leader) countReportingGateways(failures map[*gatewayTracker]time.Duration, now time.Duration) (gatewayCount int) {
-	expireGatewayReports(failures, l.settings.HeartbeatInterval, now)
+	quarantine.ExpireGatewayReports(failures, l.settings.HeartbeatInterval, now)
 	reporterCounts := map[string]int{}
 	for process := range failures {
 		reporterCounts[process.name]++

@@ -16,7 +16,7 @@ const maxRelayCount = 256
 
 // parseRelayAddress returns "" unless address is a host:port.
 func parseRelayAddress(address string) string {
-	if _, _, err := net.SplitHostPort(address); err != nil || address != truncateMessage(address) {
+	if _, _, err := net.SplitHostPort(address); err != nil || address != nodeprotocol.TruncateMessage(address) {
 		return ""
 	}
 	return address

@@ -11,7 +11,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -42,7 +42,7 @@ func TestCopiesThatReturnAfterALossAreListedAgain(t *testing.T) {
 				worker.unknown = nil
 			}
 			for ; len(h.audits) > 0; h.audits = h.audits[1:] {
-				h.core.AuditFinished(h.audits[0], schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}, h.now)
+				h.core.AuditFinished(h.audits[0], quarantine.AuditResult{Outcome: quarantine.AuditPassed}, h.now)
 			}
 			h.runFor(time.Second)
 		}

@@ -73,7 +73,7 @@ func (c *Core) CountUnverified() (workerCount, objectCount int) {
 	if c.leader == nil {
 		return 0, 0
 	}
-	return c.leader.faults.countQuarantined(), c.leader.objects.CountTasks()
+	return c.leader.faults.CountQuarantined(), c.leader.objects.CountTasks()
 }
 
 // GetChange returns the status of a change with the leader's observations.

@@ -115,7 +115,7 @@ func (l *leader) explainWorker(worker placement.Worker, now time.Duration) strin
 	if worker.IsQuarantined() {
 		return "quarantined: " + worker.QuarantineReason()
 	}
-	return joinReasons(cmp.Or(l.explainRefusal(worker), l.planner.ExplainWorker(worker)), joinReasons(l.faults.explainOutvoting(worker), l.explainReachability(worker, now)))
+	return joinReasons(cmp.Or(l.explainRefusal(worker), l.planner.ExplainWorker(worker)), joinReasons(l.faults.ExplainOutvoting(worker), l.explainReachability(worker, now)))
 }
 
 // listSilentGateways omits those that have returned since the last barrier.

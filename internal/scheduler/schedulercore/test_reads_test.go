@@ -9,14 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // repeatGatewayReports sends the reports of gatewayCount gateways for a duration, and passes every audit.
 // The first accuserCount of them are copies of accusation.
 func (h *harness) repeatGatewayReports(accusation *pb.GatewayReport, accuserCount, gatewayCount int, duration time.Duration) {
-	for end := h.now + duration; h.now < end; h.answerAudits(schedulercore.AuditPassed, 2*time.Second) {
+	for end := h.now + duration; h.now < end; h.answerAudits(quarantine.AuditPassed, 2*time.Second) {
 		batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
 		for index := range gatewayCount {
 			report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Applied: h.machine.State().Number()}
@@ -42,7 +42,7 @@ func TestWorkerThatServesOnlyAuditsStaysQuarantined(t *testing.T) {
 	accusation := &pb.GatewayReport{FailedTestReads: h.buildFaults(0)}
 	h.repeatGatewayReports(accusation, 2, 2, 3*time.Minute)
 	h.restartFromCheckpoint()
-	h.answerAudits(schedulercore.AuditPassed, 3*time.Second)
+	h.answerAudits(quarantine.AuditPassed, 3*time.Second)
 	h.repeatGatewayReports(accusation, 2, 2, time.Minute)
 	require.Contains(t, h.getRecord(0).QuarantineReason(), "test reads of 2 of 2 gateways")
 	require.EqualValues(t, 1, h.getRecord(0).QuarantineCount(), "it was released meanwhile")

@@ -66,7 +66,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	l.probeForNewCopies(tracker, report, now)
 	l.objects.ReceiveDownloadFailures(worker, report.GetFailures())
 	l.objects.ReceiveSuspectObjects(worker, report.GetSuspectObjects())
-	l.receiveWorkerFaults(tracker, report)
+	l.faults.ReceiveWorkerReport(worker, report)
 	if !tracker.awaitsProbe(now) {
 		l.expediteReport(worker, report, now)
 	}

@@ -107,12 +107,12 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 }
 
 func truncateReportMessages(report *pb.WorkerReport) {
-	report.DiskError = truncateMessage(report.GetDiskError())
+	report.DiskError = nodeprotocol.TruncateMessage(report.GetDiskError())
 	for _, failure := range report.GetFailures() {
-		failure.Message = truncateMessage(failure.GetMessage())
+		failure.Message = nodeprotocol.TruncateMessage(failure.GetMessage())
 	}
 	for _, progress := range report.GetProgress() {
-		progress.Error = truncateMessage(progress.GetError())
+		progress.Error = nodeprotocol.TruncateMessage(progress.GetError())
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/peers"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -37,12 +37,12 @@ const (
 var errUnansweredRead = errors.New("the worker did not answer the read")
 
 // AuditWorker implements schedulercore.Output.
-func (i *Inspector) AuditWorker(audit schedulercore.Audit) {
+func (i *Inspector) AuditWorker(audit quarantine.Audit) {
 	i.process.Go(func() {
 		result := i.auditWorker(audit)
 		mayBePathFault := peers.IsDialFailure(result.Err) || errors.Is(result.Err, errUnansweredRead)
 		if mayBePathFault && i.passesOnPeer(describeAudit(audit), auditTimeoutFactor*i.process.GetTimeout()) {
-			result = schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}
+			result = quarantine.AuditResult{Outcome: quarantine.AuditPassed}
 		}
 		if i.process.Context.Err() == nil {
 			i.audits.WithLabelValues(string(result.Outcome)).Inc()
@@ -51,7 +51,7 @@ func (i *Inspector) AuditWorker(audit schedulercore.Audit) {
 	})
 }
 
-func describeAudit(audit schedulercore.Audit) *pb.InspectWorkerRequest {
+func describeAudit(audit quarantine.Audit) *pb.InspectWorkerRequest {
 	request := &pb.InspectWorkerRequest{Name: audit.Name, Address: audit.Address, Relays: audit.Relays}
 	for _, chunk := range audit.Copies {
 		request.Copies = append(request.Copies, &pb.FoundVersion{Version: chunk.Version, Order: &pb.DownloadOrder{Chunk: chunk.Spec, KeyField: chunk.KeyField}})
@@ -59,7 +59,7 @@ func describeAudit(audit schedulercore.Audit) *pb.InspectWorkerRequest {
 	return request
 }
 
-func (i *Inspector) auditWorker(audit schedulercore.Audit) schedulercore.AuditResult {
+func (i *Inspector) auditWorker(audit quarantine.Audit) quarantine.AuditResult {
 	ctx, cancel := context.WithTimeout(i.process.Context, auditTimeoutFactor*i.process.GetTimeout())
 	defer cancel()
 	client := i.newWorkerClient(workerdial.Target{Name: audit.Name, Address: audit.Address, Relays: audit.Relays})
@@ -67,16 +67,16 @@ func (i *Inspector) auditWorker(audit schedulercore.Audit) schedulercore.AuditRe
 	return client.auditCopies(ctx, audit)
 }
 
-func (c workerClient) auditCopies(ctx context.Context, audit schedulercore.Audit) schedulercore.AuditResult {
+func (c workerClient) auditCopies(ctx context.Context, audit quarantine.Audit) quarantine.AuditResult {
 	for _, chunk := range audit.Copies {
 		switch err := c.auditCopy(ctx, chunk); {
 		case errors.Is(err, proof.ErrInvalid):
-			return schedulercore.AuditResult{Outcome: schedulercore.AuditFailed, Version: chunk.Version, Err: err}
+			return quarantine.AuditResult{Outcome: quarantine.AuditFailed, Version: chunk.Version, Err: err}
 		case err != nil:
-			return schedulercore.AuditResult{Outcome: schedulercore.AuditInconclusive, Version: chunk.Version, Err: err}
+			return quarantine.AuditResult{Outcome: quarantine.AuditInconclusive, Version: chunk.Version, Err: err}
 		}
 	}
-	return schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}
+	return quarantine.AuditResult{Outcome: quarantine.AuditPassed}
 }
 
 // auditCopy reads a random byte range and, from JSON Lines, a random key range.

@@ -17,7 +17,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
@@ -38,13 +38,13 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 		status   int
 		object   []byte
 		rowsEnd  int64
-		expected schedulercore.AuditOutcome
+		expected quarantine.AuditOutcome
 	}{
-		"honest":         {http.StatusOK, object, size, schedulercore.AuditPassed},
-		"alters bytes":   {http.StatusOK, bytes.ToUpper(object), size, schedulercore.AuditFailed},
-		"omits last row": {http.StatusOK, object, size - int64(len(row)), schedulercore.AuditFailed},
-		"lacks the copy": {workerapi.StatusNotHeld, object, size, schedulercore.AuditInconclusive},
-		"overloaded":     {workerapi.StatusOverloaded, object, size, schedulercore.AuditInconclusive},
+		"honest":         {http.StatusOK, object, size, quarantine.AuditPassed},
+		"alters bytes":   {http.StatusOK, bytes.ToUpper(object), size, quarantine.AuditFailed},
+		"omits last row": {http.StatusOK, object, size - int64(len(row)), quarantine.AuditFailed},
+		"lacks the copy": {workerapi.StatusNotHeld, object, size, quarantine.AuditInconclusive},
+		"overloaded":     {workerapi.StatusOverloaded, object, size, quarantine.AuditInconclusive},
 	} {
 		address := pkitest.Serve(t, authority.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			writer.WriteHeader(worker.status)
@@ -59,7 +59,7 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 		}))
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []objectcore.StoredChunk{chunk}})
+			result := s.auditWorker(quarantine.Audit{Name: "worker", Address: address, Copies: []objectcore.StoredChunk{chunk}})
 			assert.Equal(t, worker.expected, result.Outcome, "%v", result.Err)
 		})
 	}
@@ -74,8 +74,8 @@ func TestUnansweredReadMakesAnAuditInconclusive(t *testing.T) {
 	client := s.newWorkerClient(workerdial.Target{Name: "worker", Address: address})
 	client.responseTimeout = 100 * time.Millisecond
 	defer client.transport.CloseIdleConnections()
-	result := client.auditCopies(t.Context(), schedulercore.Audit{Copies: []objectcore.StoredChunk{chunk}})
-	assert.Equal(t, schedulercore.AuditInconclusive, result.Outcome)
+	result := client.auditCopies(t.Context(), quarantine.Audit{Copies: []objectcore.StoredChunk{chunk}})
+	assert.Equal(t, quarantine.AuditInconclusive, result.Outcome)
 	assert.ErrorIs(t, result.Err, errUnansweredRead)
 }
 

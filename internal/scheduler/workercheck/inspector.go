@@ -20,7 +20,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/peers"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -64,7 +64,7 @@ func (i *Inspector) InspectWorker(ctx context.Context, request *pb.InspectWorker
 	if len(request.GetCopies()) == 0 {
 		return &pb.InspectWorkerResponse{}, i.probeWorker(ctx, request)
 	}
-	audit := schedulercore.Audit{Name: request.GetName(), Address: request.GetAddress(), Relays: request.GetRelays()}
+	audit := quarantine.Audit{Name: request.GetName(), Address: request.GetAddress(), Relays: request.GetRelays()}
 	for _, found := range request.GetCopies() {
 		audit.Copies = append(audit.Copies, objectcore.StoredChunk{Version: found.GetVersion(), Spec: found.GetOrder().GetChunk(), KeyField: found.GetOrder().GetKeyField()})
 	}

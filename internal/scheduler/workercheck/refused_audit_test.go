@@ -9,7 +9,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/quarantine"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -23,7 +23,7 @@ func TestRefusedReadFailsAnAudit(t *testing.T) {
 		address := pkitest.Serve(t, authority.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.WriteHeader(status)
 		}))
-		result := inspector.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []objectcore.StoredChunk{chunk}})
-		assert.Equal(t, schedulercore.AuditFailed, result.Outcome, "a worker that always answers %d has not failed its audit", status)
+		result := inspector.auditWorker(quarantine.Audit{Name: "worker", Address: address, Copies: []objectcore.StoredChunk{chunk}})
+		assert.Equal(t, quarantine.AuditFailed, result.Outcome, "a worker that always answers %d has not failed its audit", status)
 	}
 }

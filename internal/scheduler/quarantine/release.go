@@ -1,4 +1,4 @@
-package schedulercore
+package quarantine
 
 import (
 	"strings"
@@ -27,22 +27,22 @@ const (
 func isDiskError(reason string) bool { return strings.HasPrefix(reason, diskErrorPrefix) }
 
 // canRelease reports whether a passed audit would end the worker's quarantine.
-func (l *leader) canRelease(worker placement.Worker, now time.Duration) bool {
-	if !isDiskError(worker.QuarantineReason()) && (l.explainTestFailures(worker, now) != "" || !l.haveAllGatewaysReported()) {
+func (t *Tracker[Process]) canRelease(worker placement.Worker, now time.Duration) bool {
+	if !isDiskError(worker.QuarantineReason()) && (t.explainTestFailures(worker, now) != "" || !t.fleet.HaveAllGatewaysReported()) {
 		return false
 	}
-	return l.workers.byName[worker.Name()].hasWorkingDisk && l.state.Elapsed()-worker.QuarantineChangedAt() >= l.getMinQuarantine(worker, now)
+	return t.getRecord(worker).hasWorkingDisk && t.state.Elapsed()-worker.QuarantineChangedAt() >= t.getMinQuarantine(worker, now)
 }
 
-func (l *leader) getMinQuarantine(worker placement.Worker, now time.Duration) time.Duration {
+func (t *Tracker[Process]) getMinQuarantine(worker placement.Worker, now time.Duration) time.Duration {
 	if isDiskError(worker.QuarantineReason()) {
-		return l.settings.SilenceTimeout()
+		return t.state.Settings().SilenceTimeout()
 	}
-	if now >= l.faults.needExpiresAt {
-		l.faults.areWorkersNeeded, l.faults.needExpiresAt = needsQuarantinedWorkers(l.state), now+l.settings.HeartbeatInterval
+	if now >= t.needExpiresAt {
+		t.areWorkersNeeded, t.needExpiresAt = needsQuarantinedWorkers(t.state), now+t.state.Settings().HeartbeatInterval
 	}
-	repairDelay, repeatCount := l.settings.RepairDelay, max(int(worker.QuarantineCount())-1, 0)
-	if l.faults.areWorkersNeeded {
+	repairDelay, repeatCount := t.state.Settings().RepairDelay, max(int(worker.QuarantineCount())-1, 0)
+	if t.areWorkersNeeded {
 		repeatCount = 0
 	}
 	return timeline.ComputeBackoff(repairDelay/firstQuarantineDivisor, maxQuarantineDelays*repairDelay, doublingsPerQuarantine*repeatCount)
