@@ -65,6 +65,7 @@ type Statistics struct {
 }
 
 // entry is a block or a value. Cache.mutex guards useCount and pinCount, and the rest is immutable.
+// Only a pin keeps data from being reused.
 type entry struct {
 	size               int64
 	useCount, pinCount int
@@ -136,6 +137,7 @@ func (c *Cache) tryFreeMemory(size int64) bool {
 		case oldest.object != nil:
 			oldest.object.removeBlock(oldest)
 			c.deleteIfUnused(oldest.object)
+			recycleBuffer(oldest.data)
 		default:
 			delete(c.values, oldest.valueKey)
 		}

@@ -23,6 +23,7 @@ const (
 // errNoMemory makes the readers of a fetch continue without the cache.
 var errNoMemory = errors.New("the memory of the block cache is in use")
 
+// fetchBuffers also gets those of evicted blocks, so that a large read leaves no garbage.
 var fetchBuffers = sync.Pool{New: func() any { return new([maxBlockSize]byte) }}
 
 // fetch turns one Stream into blocks, on its own goroutine. It stays one block ahead of its fastest reader, and
@@ -100,13 +101,14 @@ func (f *fetch) transferBlocks(ctx context.Context) error {
 	f.wakeReaders()
 	f.cache.mutex.Unlock()
 
-	buffer := fetchBuffers.Get().(*[maxBlockSize]byte)
-	defer fetchBuffers.Put(buffer)
-	for pending := buffer[:0]; ; {
+	pending := getBuffer()
+	defer func() { recycleBuffer(pending) }()
+	for {
 		byteCount, err := stream.Read(pending[len(pending):min(cap(pending), len(pending)+maxBlockSize)])
 		pending = pending[:len(pending)+byteCount]
 		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a broken connection.
-			return cmp.Or(f.addBlock(pending, position{key: f.end}, stream.WorkerName()), io.EOF)
+			data := f.cutBlock(&pending, len(pending))
+			return cmp.Or(f.addBlock(data, position{key: f.end}, stream.WorkerName()), io.EOF)
 		} else if err != nil {
 			return err
 		}
@@ -119,10 +121,9 @@ func (f *fetch) transferBlocks(ctx context.Context) error {
 				return err
 			}
 		case size > 0:
-			if err := f.addBlock(pending[:size], end, stream.WorkerName()); err != nil {
+			if err := f.addBlock(f.cutBlock(&pending, size), end, stream.WorkerName()); err != nil {
 				return err
 			}
-			pending = f.moveToBuffer(buffer[:0], pending[size:], cap(pending))
 			select {
 			case <-f.demand:
 			case <-ctx.Done():
@@ -162,17 +163,35 @@ func (f *fetch) growBuffer(pending []byte) ([]byte, error) {
 	return append(make([]byte, 0, 2*cap(pending)), pending...), nil
 }
 
-// moveToBuffer returns to the pooled buffer from one of previousSize. rest is shorter than one read.
-func (f *fetch) moveToBuffer(buffer, rest []byte, previousSize int) []byte {
-	if previousSize > maxBlockSize {
-		f.TryResizeBuffer(previousSize-maxBlockSize, 0)
+// cutBlock removes the first size bytes from *pending, and returns them. The rest is shorter than one read.
+func (f *fetch) cutBlock(pending *[]byte, size int) []byte {
+	buffer := *pending
+	isPooled := cap(buffer) == maxBlockSize
+	if isPooled && size < maxBlockSize*7/8 {
+		data := bytes.Clone(buffer[:size])
+		*pending = append(buffer[:0], buffer[size:]...)
+		return data
 	}
-	return append(buffer, rest...)
+	*pending = append(getBuffer(), buffer[size:]...)
+	if isPooled {
+		return buffer[:size]
+	}
+	f.TryResizeBuffer(cap(buffer)-maxBlockSize, 0)
+	return bytes.Clone(buffer[:size])
 }
 
-// addBlock copies data, which reaches from f.next to end.
+func getBuffer() []byte { return fetchBuffers.Get().(*[maxBlockSize]byte)[:0] }
+
+// recycleBuffer requires that nobody uses buffer again.
+func recycleBuffer(buffer []byte) {
+	if cap(buffer) == maxBlockSize {
+		fetchBuffers.Put((*[maxBlockSize]byte)(buffer[:maxBlockSize]))
+	}
+}
+
+// addBlock takes ownership of data, which reaches from f.next to end.
 func (f *fetch) addBlock(data []byte, end position, workerName string) error {
-	c, block := f.cache, &entry{object: f.object, start: f.next, end: end, data: bytes.Clone(data)}
+	c, block := f.cache, &entry{object: f.object, start: f.next, end: end, data: data}
 	block.size, block.workerName, block.fetchNumber = int64(cap(block.data))+entryOverhead, workerName, f.number
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
