@@ -15,7 +15,9 @@ func TestWarmRouterNeedsNoHandshakeForShortOrLongReads(t *testing.T) {
 	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "1m", "repair_delay": "10m"})
 	r := launchRouter(t, cluster, router.Config{})
 	expectedCount := float64(2 * len(cluster.Workers))
-	isWarm := func() bool { return r.CheckReady() == nil && r.getCounter("worker_handshakes_total", "") == expectedCount }
+	isWarm := func() bool {
+		return r.CheckReady() == nil && r.getCounter("worker_handshakes_total", "") == expectedCount
+	}
 	require.Eventually(t, isWarm, waitTimeout, pollInterval)
 	for range 5 {
 		require.NoError(t, r.readRows(r.pinNewest()))

@@ -169,7 +169,7 @@ func (f *fetch) cutBlock(pending *[]byte, size int) []byte {
 	isPooled := cap(buffer) == maxBlockSize
 	if isPooled && size < maxBlockSize*7/8 {
 		data := bytes.Clone(buffer[:size])
-		*pending = append(buffer[:0], buffer[size:]...)
+		*pending = buffer[:copy(buffer, buffer[size:])]
 		return data
 	}
 	*pending = append(getBuffer(), buffer[size:]...)

@@ -25,8 +25,10 @@ type response struct {
 	headerSent bool
 	caller     pki.Identity
 	// gateway is zero for peers and schedulers.
-	gateway                    gatewayID
-	isEngineQuery, isSingleKey bool
+	gateway       gatewayID
+	isEngineQuery bool
+	// mayBeTestRead holds for a scan and for the rows of one key, whose size a gateway cannot know.
+	mayBeTestRead bool
 	// remainingSize is the unsent part of the Content-Length, or zero if there is none.
 	remainingSize int64
 	// deadline is zero if there is none.
@@ -46,7 +48,7 @@ func (r *response) isPeer() bool {
 func (r *response) isGateway() bool { return !r.isPeer() && r.caller.Role != pki.RoleScheduler }
 
 // isShort holds for whatever a test read can request. It precedes the first byte.
-func (r *response) isShort() bool { return r.remainingSize <= frames.MaxBodySize || r.isSingleKey }
+func (r *response) isShort() bool { return r.remainingSize <= frames.MaxBodySize || r.mayBeTestRead }
 
 // isFrame reports whether the response shares its connection with others.
 func (r *response) isFrame() bool {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/frames"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 )
@@ -128,7 +129,8 @@ func (s *Server) serveRequest(response *response, decoded workerapi.Request) err
 		response.gateway = getGatewayID(response.caller.Name, request.TLS)
 	}
 	response.isEngineQuery = decoded.Kind == workerapi.EngineQuery
-	response.isSingleKey = decoded.Kind == workerapi.RowsProof && decoded.To-decoded.From == 1
+	response.mayBeTestRead = decoded.Kind == workerapi.Scan ||
+		decoded.Kind == workerapi.RowsProof && decoded.To-decoded.From == 1
 	if s.queryLimiter != nil && response.isGateway() {
 		if err := s.queryLimiter.admitQuery(request.Context(), response.gateway); err != nil {
 			return err
@@ -144,6 +146,10 @@ func (s *Server) serveRequest(response *response, decoded workerapi.Request) err
 	case workerapi.Inventory:
 		return s.serveInventory(response)
 	case workerapi.Scan:
+		// Its size is unknown until its work is done.
+		if err := s.uplink.checkBacklog(response.gateway, frames.MaxBodySize, true); err != nil {
+			return err
+		}
 		return s.serveScans(response, decoded.Targets)
 	}
 	pin, err := s.config.Store.Pin(decoded.Version)
