@@ -19,6 +19,9 @@ const (
 	// One gateway's bytes count for at most maxGatewayFactor times the others'. One client's download or
 	// scan ends before a new replica would help, and a crowd at one gateway is served from its cache.
 	maxGatewayFactor = 3
+	// Bytes multiply the serving replicas by at most maxReplicaGrowth at a time, because a crowd that fills the
+	// gateways' caches may end before the first copies do.
+	maxReplicaGrowth = 3
 )
 
 // byteLoad sums the reports of one version and its parts. Its rates are per second.
@@ -34,10 +37,10 @@ func (h *hotReplicas) addByteDemand(replicaLoad float64) {
 			continue
 		}
 		refusedShare := min(load.refusalRate/max(h.reads.rates[id], 1), maxRefusedShare)
-		uplink := h.measuredUplinks[id]
+		uplink, servingCount := h.measuredUplinks[id], float64(max(CountServingReplicas(version), 1))
 		if refusedShare >= minRefusedShare {
 			// A report that precedes the newest replicas gives too low a value, so the highest one stays.
-			uplink = max(uplink, load.byteRate/float64(max(CountServingReplicas(version), 1)))
+			uplink = max(uplink, load.byteRate/servingCount)
 		}
 		if uplink > 0 {
 			measuredUplinks[id] = uplink
@@ -45,7 +48,7 @@ func (h *hotReplicas) addByteDemand(replicaLoad float64) {
 			uplink = getMeanUploadLimit(version)
 		}
 		if uplink > 0 {
-			needed := byteRate / (1 - refusedShare) / (replicaUplinkShare * uplink)
+			needed := min(byteRate/(1-refusedShare)/(replicaUplinkShare*uplink), maxReplicaGrowth*servingCount)
 			h.raiseReadRate(version, needed*replicaLoad)
 		}
 	}
