@@ -105,6 +105,9 @@ func (q *demandQueues) newDemand(task *task, reason pb.Reason) demand {
 		added.backlog = task.change.backlog
 	}
 	switch {
+	case reason == priority.SmallChange && fleet.IsJoining(task.version) && !q.State.HasEngines():
+		// No query waits for it. On a full fleet, joins wait for the few workers with space, and would block the parts behind them.
+		added.readRate, added.batch = 0, math.MaxUint32+q.StepCount
 	case reason == priority.SmallChange:
 		// The largest chunks of a burst get the fastest workers.
 		added.rank = uint64(math.MaxInt64 - task.version.Size())
