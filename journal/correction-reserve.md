@@ -24,6 +24,9 @@ Each disk keeps its share of the corrections' rate times the retention, at most 
 | lost workers' listed replicas take no space from a correction | | | 1,071 s; 19,357 |
 | last copies leave the corrections' part while another worker has room | | | 86 s; 19,422 |
 | parts also if no worker offers a whole copy; a start does not wait for three free slots at once | 3.2 s; 3,537 | | 37 s; 19,374 |
+| joins wait behind parts in the queue of small changes | | 3.2 s | 5.0 s; 19,354 |
+
+On a full fleet, joins wait minutes for the few workers with space, and the dispatcher examines only eight blocked demands before it skips ahead; that is what the last row removes. Other changes had meanwhile lowered the 37 s to 16 s.
 
 A fixed 1% of each disk, the prototype, had 3.8 s and 4,837 chunks in the first case. The repairs of these cases do not fit, so they have no bound. Where they fit (20% lost at 75%), the reserve changed no figure: repair p99 3,479 s against a bound of 2,820 s.
 
@@ -31,6 +34,5 @@ A fixed 1% of each disk, the prototype, had 3.8 s and 4,837 chunks in the first 
 
 ## What remains
 
-- In the last column, 3 of 261 corrections took 37 to 64 s. The target is 6 s. I did not find their cause.
 - Appends grow the data, so they wait on a full fleet: 2,257 s in the first column, as before.
 - `small-full-fleet.yaml` has 2 to 4% of free space after its bursts, about 1 MB on each worker, and a chunk of 4 MB waits for deletions. Starting it at once, and taking each slot as it is freed, changed the p99 of seeds 1, 3, 4 and 5 from 4.6, 10.7, 3.5 and 4.5 s to 4.6, 5.7, 3.5 and 4.5 s, and the worst case from 21 s to 13 s. Before the reserve, seeds 1 and 3 had 4.8 and 6.4 s. Seeds 2 and 6 have a p99 of 44 to 76 s, before and after.

@@ -18,7 +18,7 @@ These entries are real placement, so they cannot shrink to one for each worker. 
 ## Changes
 
 - **`replica_updates`** carries only a version and its workers. With the merged entries, a repair has a seventeenth of the bytes. The snapshot file is rewritten by the bytes of its deltas, so it is rewritten as much less often.
-- **A token bucket admits 4,096 such updates in each period of `cycle`.** Extra cycles could list ten times as many before. A chunk with fewer than two serving replicas, or a part, never waits. A window on the gateways' reports was the alternative; it needs a floor anyway, or one stuck gateway stops all repairs.
+- **A token bucket admits 4,096 such updates in each period of `cycle`.** They take a gateway 5.7 ms (`BenchmarkDelta`, on a loaded machine). Extra cycles could list ten times as many before. A chunk with fewer than two serving replicas, or a part, never waits. A window on the gateways' reports was the alternative; it needs a floor anyway, or one stuck gateway stops all repairs.
 - **Reviews stop at three quarters of a step, and emergencies at seven eighths.** Confirmations and their listings could fill each step before its publications and the assignments of changes.
 - **A new leader counts the chunks below their floor ahead of its reviews,** 65,536 in each step. It said "still counting" until its planner was idle, which a mass repair never is.
 - **A forwarder dials a worker once for all callers, until it answers.** 300 gateways each asked each scheduler to dial each of 192 silent workers: 57,600 dials within 20 s, which matches the measured 3,000 a second. One dial of at most 3 s for each worker makes that 64 a second, computed. A gateway likewise takes one detour at a time, and doubles its pause while the schedulers cannot reach the worker either.

@@ -20,6 +20,10 @@ Operators and sites are distinct, yet many volunteers rent from one company. If 
 
 The first price was in mean transfers, as for sites. It was too low for a chunk far above the mean size, so it is now at least that chunk's own transfer.
 
+## Measurement
+
+In `sim`, 200 workers on three sites got 1,900 chunks, and then ten minutes of corrections, joins and drains. The loss of a provider with 30% of the workers left no chunk without a copy. Without labels, the loss of 60 random workers cost 450 chunk-seconds without one. Bytes moved were 1.05 and 1.08 times the required ones, and the correction p99 was 7.7 and 7.6 s. Each is one run.
+
 ## Cost
 
 If the other providers have under a third of the capacity, they fill up before the large one does.

@@ -101,10 +101,11 @@ var resultSink uint64
 
 func BenchmarkDelta(b *testing.B) {
 	base := buildSnapshot(b, fleetChunkCount)
-	for _, chunkCount := range []int{0, 10} {
+	for _, chunkCount := range []int{0, 10, 4096} {
 		delta := &pb.SnapshotDelta{Base: 1, Number: 2}
 		for index := range chunkCount {
-			delta.Chunks = append(delta.Chunks, newChunk(index*fleetChunkCount/chunkCount))
+			update := &pb.ReplicaUpdate{Version: newChunk(index * fleetChunkCount / chunkCount).Version, Replicas: []uint32{1, 3}}
+			delta.ReplicaUpdates = append(delta.ReplicaUpdates, update)
 		}
 		b.Run(fmt.Sprint("chunks=", chunkCount), func(b *testing.B) {
 			for b.Loop() {

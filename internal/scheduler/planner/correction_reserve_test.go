@@ -122,3 +122,21 @@ func TestReserveFollowsTheRateOfCorrectionsAcrossLeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestCorrectionTakesEachSlotAsItIsFreed(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	full := h.addCurrentWorkers(3, "", 2*chunkSize, chunkSize)
+	for index := range int64(2) {
+		h.AddVisible(10*index, 10*index+10, chunkSize, full...)
+	}
+	_, err := h.Submit(&pb.ChangeRequest{Replace: []*pb.KeyRange{{Start: 10, End: 20}}, BasedOn: new(h.Number())})
+	require.NoError(t, err)
+	// Until the deleted chunk's retention ends, the fleet has the space, but on one worker.
+	h.addCurrentWorkers(1, "", 4*chunkSize, chunkSize)
+	h.runCycles(3)
+	change := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runCycles(3)
+	assert.Equal(t, 1, change.Adds()[0].ReplicaCount())
+	h.runUntilVisible(int(h.Retention().Seconds())+5, change)
+}
