@@ -15,6 +15,9 @@ import (
 // simProgressInterval is the wall time between the progress lines of a simulation.
 const simProgressInterval = 10 * time.Second
 
+// simCollectionInterval is several times the marking of the largest scenario's heap, which slows the simulation.
+const simCollectionInterval = time.Minute
+
 func newSimCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sim SCENARIO",
@@ -38,7 +41,7 @@ status is not zero if a promise was violated.`,
 		}
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
-		go runtimetuner.AdaptHeapGoal(ctx)
+		go runtimetuner.SpaceCollections(ctx, simCollectionInterval)
 		printedAt := time.Now()
 		result, err := sim.Run(ctx, spec, sim.Options{NewPlanner: newPlanner, Progress: func(elapsed, total time.Duration) {
 			if time.Since(printedAt) >= simProgressInterval {

@@ -12,7 +12,7 @@ import (
 
 const (
 	heapSampleInterval = 500 * time.Millisecond
-	// The heap may grow by minHeadroomBytes, and by what is allocated in minCollectionInterval.
+	// The heap may grow by minHeadroomBytes, and by what is allocated in the least interval between two collections.
 	minHeadroomBytes      = 256 << 20
 	minCollectionInterval = 4 * time.Second
 	minGCPercent          = 10
@@ -21,7 +21,10 @@ const (
 
 // AdaptHeapGoal keeps a large heap from doubling between collections, until ctx ends. A burst of
 // allocations gets Go's default, because frequent collections would slow it. GOGC turns this off.
-func AdaptHeapGoal(ctx context.Context) {
+func AdaptHeapGoal(ctx context.Context) { SpaceCollections(ctx, minCollectionInterval) }
+
+// SpaceCollections is AdaptHeapGoal with another least interval between two collections. A longer one takes more memory.
+func SpaceCollections(ctx context.Context, minInterval time.Duration) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -34,14 +37,14 @@ func AdaptHeapGoal(ctx context.Context) {
 		bytesPerSecond += (float64(samples[1].Value.Uint64()-allocatedBytes)/elapsed - bytesPerSecond) * min(elapsed/minCollectionInterval.Seconds(), 1)
 		allocatedBytes = samples[1].Value.Uint64()
 		// Each call stops the world.
-		if next := computeGCPercent(float64(samples[0].Value.Uint64()), bytesPerSecond); next != percent {
+		if next := computeGCPercent(float64(samples[0].Value.Uint64()), bytesPerSecond*minInterval.Seconds()); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-func computeGCPercent(liveBytes, bytesPerSecond float64) int {
-	headroomBytes := max(minHeadroomBytes, bytesPerSecond*minCollectionInterval.Seconds())
+func computeGCPercent(liveBytes, bytesPerInterval float64) int {
+	headroomBytes := max(minHeadroomBytes, bytesPerInterval)
 	return int(min(max(100*headroomBytes/liveBytes, minGCPercent), defaultGCPercent))
 }

@@ -45,7 +45,9 @@ func (h *gatewayHost) start() {
 		config.Apply, config.IgnoresRetiredReplicas = s.checker.applyDelta, true
 	}
 	p.gateway, h.process = gatewaycore.New(config, p, p.readClock()), p
-	p.start(p, p)
+	p.core = p
+	p.scheduleConnection(p)
+	p.armTimer()
 }
 
 func (h *gatewayHost) crash() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/base/parallel"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/lab/sim/baseline"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -13,6 +14,9 @@ import (
 
 // preloadBatchSize is the number of chunks in one preloaded change.
 const preloadBatchSize = 2000
+
+// minWorkersPerCore keeps the start of a small fleet on one thread.
+const minWorkersPerCore = 100
 
 // preloader brings a cluster to the state after its initial load. It writes the
 // files, and applies the commands that a leader would have proposed for them.
@@ -164,13 +168,22 @@ func (p *preloader) applyCycle(operations []*pb.Operation) error {
 // registerWorkers starts the workers, and registers the sessions that they chose.
 func (p *preloader) registerWorkers() error {
 	var registrations, activations []*pb.Operation
+	var starts []*workerStart
 	for _, host := range p.s.workers {
 		p.s.checker.checkDiskUse(host)
 		versions := slices.Clone(p.versions[host.Index])
 		host.disk.files, host.audit.recordedBytes = newPreloadedMap(versions, p.s.checker.getCompleteFile), host.disk.usedBytes
 		host.audit.records, p.versions[host.Index] = newPreloadedMap(versions, func(uint64) bool { return true }), nil
-		host.start()
-		status := host.process.worker.GetStatus()
+		starts = append(starts, host.createProcess())
+	}
+	parallel.RunRanges(len(starts), minWorkersPerCore, func(first, end int) {
+		for _, starting := range starts[first:end] {
+			starting.loadCore()
+		}
+	})
+	for _, starting := range starts {
+		starting.finish()
+		host, status := starting.host, starting.worker.GetStatus()
 		registrations = append(registrations, &pb.Operation{Kind: placement.OpRegisterWorker, Registration: &pb.Registration{
 			Name: host.Name, Operator: host.Operator, Session: status.Session, Spec: status.Spec,
 		}})

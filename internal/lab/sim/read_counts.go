@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/parallel"
 	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 )
 
@@ -21,6 +22,8 @@ const (
 	// tailRefreshSteps is the number of updates of the rates in which every rank's
 	// version is looked up once.
 	tailRefreshSteps = 128
+	// minLookupsPerCore is about 10 ms of them.
+	minLookupsPerCore = 5000
 )
 
 // countHeadReads tells a gateway core of its share of the first ranks' reads during elapsed.
@@ -80,14 +83,18 @@ func (m *loadModel) refreshVersions(rankCount int) {
 	chunkCount := m.s.catalog.CountChunks()
 	m.versionsByRank = extendSlice(m.versionsByRank, chunkCount)[:chunkCount]
 	m.countsByRank = extendSlice(m.countsByRank, chunkCount)
-	for range min(rankCount, chunkCount) {
-		m.refreshedRank = (m.refreshedRank + 1) % chunkCount
-		chunk, _, _ := m.s.catalog.GetChunkByRank(m.refreshedRank)
-		m.versionsByRank[m.refreshedRank] = 0
-		if visible := m.s.findVisibleChunk(chunk); visible != nil {
-			m.versionsByRank[m.refreshedRank] = visible.Version
+	rankCount, first := min(rankCount, chunkCount), m.refreshedRank+1
+	parallel.RunRanges(rankCount, minLookupsPerCore, func(start, end int) {
+		for offset := start; offset < end; offset++ {
+			rank := (first + offset) % chunkCount
+			chunk, _, _ := m.s.catalog.GetChunkByRank(rank)
+			m.versionsByRank[rank] = 0
+			if visible := m.s.findVisibleChunk(chunk); visible != nil {
+				m.versionsByRank[rank] = visible.Version
+			}
 		}
-	}
+	})
+	m.refreshedRank = (m.refreshedRank + rankCount) % max(1, chunkCount)
 }
 
 // zipfTail draws ranks in [first, end) from the continuous density x^-exponent,

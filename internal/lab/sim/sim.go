@@ -4,7 +4,7 @@
 //
 // Every figure and every promise check uses the model's own state (files on
 // disks, bytes on wires, published commits), never a core's account of itself.
-// A run has one goroutine, and the same scenario and seed give the same report
+// Events run on one goroutine, and the same scenario and seed give the same report
 // apart from wall times.
 package sim
 

@@ -82,10 +82,9 @@ type (
 	downstream stream
 )
 
-func (c *streamClient) start(node streamNode, core timedCore) {
-	c.node, c.core, c.schedulerIndex = node, core, c.s.random.IntN(scenario.SchedulerCount)
+func (c *streamClient) scheduleConnection(node streamNode) {
+	c.node, c.schedulerIndex = node, c.s.random.IntN(scenario.SchedulerCount)
 	c.runAfter(c.s.drawDuration(c.s.settings.HeartbeatInterval/8), c.connect)
-	c.armTimer()
 }
 
 func (c *streamClient) isGateway() bool { return c.operator == "" }

@@ -97,31 +97,24 @@ func (h *workerHost) getReadFaultEnd() time.Duration {
 	return max(h.forgesUntil, h.disk.getReadFaultEnd())
 }
 
+// workerStart is a process that has no core yet.
+type workerStart struct {
+	*workerProcess
+	config workercore.Config
+	// These are the versions whose files the previous process has unlinked, and the corrupt ones.
+	deleted, corrupt []uint64
+}
+
 func (h *workerHost) start() {
+	starting := h.createProcess()
+	starting.loadCore()
+	starting.finish()
+}
+
+func (h *workerHost) createProcess() *workerStart {
 	s := h.s
 	config := workercore.Config{
 		Seed: s.random.Uint64(), Spec: h.getSpec(), ClusterID: h.disk.clusterID, Number: h.disk.number, Leaving: h.isDraining,
-		Copies: make([]workercore.Copy, 0, h.disk.files.length),
-	}
-	var deleted, corrupt []uint64
-	for version, content := range h.disk.files.all() {
-		switch content.state {
-		case fileComplete:
-			config.Copies = append(config.Copies, workercore.Copy{Version: version, Size: content.size, SHA256: formatDigest(content.object)})
-			if content.isCorrupt {
-				corrupt = append(corrupt, version)
-			}
-		case filePartial:
-			config.Partials = append(config.Partials, workercore.Partial{Version: version, Received: content.size})
-		default:
-			deleted = append(deleted, version)
-		}
-	}
-	slices.SortFunc(config.Copies, func(a, b workercore.Copy) int { return cmp.Compare(a.Version, b.Version) })
-	slices.SortFunc(config.Partials, func(a, b workercore.Partial) int { return cmp.Compare(a.Version, b.Version) })
-	// The crash closed the last descriptors of the unlinked files.
-	for _, version := range deleted {
-		h.writeFile(version, file{})
 	}
 	if s.options.ConfigureWorker != nil {
 		s.options.ConfigureWorker(h.Name, &config)
@@ -130,20 +123,49 @@ func (h *workerHost) start() {
 		streamClient: streamClient{process: s.newProcess(h.Name, h.Site), operator: h.Operator, faults: &h.link},
 		host:         h, readCounts: map[uint64]int{}, holderCaches: map[uint64]*holderCache{},
 	}
-	if len(config.Partials) > 0 {
-		p.resumeAt = timeline.Never
+	p.scheduleConnection(p)
+	return &workerStart{workerProcess: p, config: config}
+}
+
+// loadCore changes nothing outside its process, so those of several workers can run in parallel.
+func (p *workerStart) loadCore() {
+	config, files := p.config, &p.host.disk.files
+	config.Copies = make([]workercore.Copy, 0, files.length)
+	for version, content := range files.all() {
+		switch content.state {
+		case fileComplete:
+			config.Copies = append(config.Copies, workercore.Copy{Version: version, Size: content.size, SHA256: formatDigest(content.object)})
+			if content.isCorrupt {
+				p.corrupt = append(p.corrupt, version)
+			}
+		case filePartial:
+			config.Partials = append(config.Partials, workercore.Partial{Version: version, Received: content.size})
+			p.resumeAt = timeline.Never
+		default:
+			p.deleted = append(p.deleted, version)
+		}
 	}
-	p.worker = workercore.New(config, p, p.readClock())
-	h.process, h.unreachableUntil = p, max(h.unreachableUntil, s.now)
-	p.start(p, p.worker)
+	slices.SortFunc(config.Copies, func(a, b workercore.Copy) int { return cmp.Compare(a.Version, b.Version) })
+	slices.SortFunc(config.Partials, func(a, b workercore.Partial) int { return cmp.Compare(a.Version, b.Version) })
+	p.worker = workercore.New(config, p.workerProcess, p.readClock())
+}
+
+func (p *workerStart) finish() {
+	h, s := p.host, p.s
+	// The crash closed the last descriptors of the unlinked files.
+	for _, version := range p.deleted {
+		h.writeFile(version, file{})
+	}
+	h.process, h.unreachableUntil, p.core = p.workerProcess, max(h.unreachableUntil, s.now), p.worker
+	p.armTimer()
 	if h.tunnels.open = nil; h.Class.IsBehindNAT {
 		p.runAfter(0, p.refreshTunnels)
 	}
 	if s.now < h.disk.getBreakdownEnd() {
 		p.startDiskProbes()
 	}
-	slices.Sort(corrupt)
-	for _, version := range corrupt {
+	slices.Sort(p.corrupt)
+	for _, version := range p.corrupt {
 		p.scheduleScrub(version)
 	}
 }
