@@ -70,7 +70,7 @@ func TestOverviewNamesSilentWorkersUntilTheirReplicasAreReplaced(t *testing.T) {
 	source.nodes.Workers = []*pb.WorkerInfo{suspect, replaced}
 	banner := fetchPage(t, startDashboard(t, source), http.StatusOK).FindAll("#silent-workers")[0]
 	assert.Equal(t, "Silent workers with replicas (1): suspect . Repair of 4,871 chunks", banner.GetText())
-	assert.Equal(t, "#repairs", banner.FindAll("a")[1].GetAttribute("href"))
+	assert.Equal(t, "./#repairs", banner.FindAll("a")[1].GetAttribute("href"))
 }
 
 func TestEveryPageHasItsTimeAndRefreshesUnlessItHasAForm(t *testing.T) {
