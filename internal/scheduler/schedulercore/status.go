@@ -29,6 +29,8 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(observed), WrongObjects: l.objects.ListWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	l.countEndangered(status, observed, now)
+	// A recovery has no replica records until the inventories arrive.
+	status.CountingChunks = status.CountingChunks || status.Restoring
 	status.Archive, status.Parts = l.describeArchive(now), l.describeParts()
 	l.countNodes(status, observed, now)
 	status.OriginProblem = cmp.Or(l.planner.ExplainOrigin(), l.objects.ExplainUnreadableObject())

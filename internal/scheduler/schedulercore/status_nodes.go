@@ -79,6 +79,7 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 			UsedBytes: worker.GetOccupiedBytes(), ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: getRetiredBytes(usage),
 			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
 		}
+		info.LagSeconds = c.commitTimes.GetAgeAbove(info.GetApplied(), now).Seconds()
 		info.Status.Liveness = getObservedLiveness(worker, observed)
 		if rate, isMeasured := l.planner.GetDownloadRate(worker); isMeasured {
 			info.DownloadRate = &rate
@@ -108,7 +109,10 @@ func (l *leader) areProcessesConcurrent(processes []*gatewayTracker) bool {
 func (l *leader) describeGateway(processes []*gatewayTracker, now time.Duration) *pb.GatewayInfo {
 	latest := slices.MaxFunc(processes, compareHeardAt)
 	isLagging := slices.ContainsFunc(processes, func(tracker *gatewayTracker) bool { return l.isGatewayLagging(tracker, now) })
-	return &pb.GatewayInfo{Name: latest.name, Applied: latest.applied, Lagging: isLagging, Site: latest.site, RelayAddress: latest.relayAddress}
+	return &pb.GatewayInfo{
+		Name: latest.name, Applied: latest.applied, Lagging: isLagging, Site: latest.site, RelayAddress: latest.relayAddress,
+		LagSeconds: l.core.commitTimes.GetAgeAbove(latest.applied, now).Seconds(),
+	}
 }
 
 func (l *leader) explainWorker(worker placement.Worker, now time.Duration) string {
