@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"compress/gzip"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -14,6 +16,18 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
+
+// uploadRows is putRows with a separate upload, which a compressed file gets at any size.
+func (w workspace) uploadRows(end, revision int) {
+	w.t.Helper()
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write([]byte(buildRows(0, end, revision)))
+	require.NoError(w.t, err)
+	require.NoError(w.t, writer.Close())
+	w.writeFile("rows.jsonl.gz", compressed.String())
+	w.runCommand("chunk put events rows.jsonl.gz --range 0:%d --force --wait", end)
+}
 
 func TestSubmissionWithContentIsStoredOnlyIfEveryGuardHolds(t *testing.T) {
 	w := newWorkspace(t)

@@ -12,7 +12,7 @@ func TestRecoveredClusterPublishesAnUnreferencedUploadAgain(t *testing.T) {
 	t.Parallel()
 	for name, publishAgain := range map[string]func(w workspace){
 		"revert": func(w workspace) { w.runCommand("change revert 2 --wait") },
-		"put":    func(w workspace) { w.putRows(100, 0) },
+		"put":    func(w workspace) { w.uploadRows(100, 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)

@@ -70,7 +70,7 @@ func TestRepeatedPutRecoversFromAWrongObject(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, stderr, "SHA-256")
 
-	w.putRows(100, 0)
+	w.uploadRows(100, 0)
 	requireRevision(t, dev.getNode("gateway-1"), 0)
 	published := w.listChunks()[0]
 	assert.Contains(t, published.URL, published.SHA256+"-1.")
