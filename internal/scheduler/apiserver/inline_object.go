@@ -130,14 +130,21 @@ func describeInlineObject(ctx context.Context, request *pb.ChangeRequest, conten
 // previewInlineChange keeps the object of a change that would be refused, or would fail, out of the origin.
 func (s *apiService) previewInlineChange(ctx context.Context, request *pb.ChangeRequest, description *pb.TableDescription, requiresNewVersion bool) error {
 	parsed := catalog.ParseChange(request)
+	var isVisible bool
 	preview, err := driver.ReadAsLeader(s.driver, func(view driver.View) (*pb.Change, error) {
 		resolution, err := view.Catalog().ResolveParsedChange(parsed, apicall.GetCaller(ctx).Name, view.State.Number())
+		if err == nil {
+			// Under another name, such as that of a repaired object, the same bytes would become a new version.
+			chunk := request.Add[0]
+			visible := view.Catalog().Dataset(request.GetDataset()).FindVisible(chunk.GetStart())
+			isVisible = !visible.IsZero() && hex.EncodeToString(visible.SHA256Bytes()) == chunk.GetSha256()
+		}
 		return resolution.Change, err
 	})
 	switch addsVersion := preview.GetAddedCount() > 0 && preview.GetId() == 0; {
 	case err != nil:
 		return err
-	case !addsVersion && requiresNewVersion:
+	case requiresNewVersion && (!addsVersion || isVisible):
 		return catalog.Errorf(catalog.AlreadyExists, "the change repeats an earlier one, and requires_new_version is set")
 	case !addsVersion, preview.GetRemovedCount() == 0 && description.GetColumns() == nil:
 		return nil
