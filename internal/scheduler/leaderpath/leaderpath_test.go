@@ -38,7 +38,7 @@ func TestSmallUnknownAndTransientGainsMoveNothing(t *testing.T) {
 func TestShortestPathWinsAlthoughTwoFollowersAlternate(t *testing.T) {
 	var selector Selector
 	for now := time.Duration(0); now < firstDelay; now += time.Second {
-		followers := latencies{"b": 200 * time.Millisecond, "c": time.Duration(150+100*(now/time.Second%2)) * time.Millisecond}
+		followers := latencies{"b": 200 * time.Millisecond, "c": (150 + 100*(now/time.Second%2)) * time.Millisecond}
 		require.Empty(t, selector.SelectSuccessor(time.Second, followers, now))
 	}
 	require.Equal(t, "c", selector.SelectSuccessor(time.Second, latencies{"b": 2, "c": 1}, firstDelay))
