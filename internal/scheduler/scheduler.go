@@ -2,6 +2,7 @@
 //
 //   - catalog and placement are the replicated state, and checkpoint is its encoding.
 //   - schedulercore, objectcore, planner and quarantine make every decision, without I/O. driver runs them on consensus, the Raft node.
+//   - liveness and streams hold the core's verdicts on workers, and its records of the nodes' streams.
 //   - apiserver, nodeserver, usageserver, dashboard and gauges answer requests, within the limits of handshake and calllimit.
 //   - objectcheck, workercheck, reports and archiver execute the core's actions.
 //   - recovery continues from the archive or from a backup, and conversion from the log of an earlier release.

@@ -159,8 +159,8 @@ func (l *leader) getTimeUntilRepair(version placement.Version, now time.Duration
 	}
 	for replica := range version.Replicas() {
 		tracker := l.workers.byName[replica.Worker().Name()]
-		if replica.State() == placement.Listed && tracker.liveness == placement.Suspect {
-			remaining := l.getTimeUntilDead(tracker, now)
+		if replica.State() == placement.Listed && tracker.Verdict() == placement.Suspect {
+			remaining := l.liveness.GetTimeUntilDead(tracker.Tracker, now)
 			earliest = min(cmp.Or(earliest, remaining), remaining)
 		}
 	}

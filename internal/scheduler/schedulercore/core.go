@@ -20,11 +20,12 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	"github.com/fathom-archive/chunksched/internal/scheduler/streams"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // StreamID is the driver's name for the stream of a worker or gateway.
-type StreamID uint64
+type StreamID = streams.ID
 
 // Output receives the core's actions. A method must not block or call the core.
 type Output interface {
@@ -117,8 +118,8 @@ type Core struct {
 	objectSlots       objectcore.Slots
 	runningAuditCount int
 
-	workers   streamSet[*workerStream]
-	gateways  streamSet[*gatewayStream]
+	workers   streams.Set[*workerStream]
+	gateways  streams.Set[*gatewayStream]
 	forwarder forwarder
 	committee committeeState
 	// foreignGateway is the last refused gateway. foreignWorkers has one entry for each name, the newest last.
@@ -235,13 +236,13 @@ func (c *Core) NextDeadline() time.Duration {
 
 // StreamClosed forgets a stream. An unknown ID is ignored.
 func (c *Core) StreamClosed(id StreamID) {
-	c.workers.remove(id)
-	c.gateways.remove(id)
+	c.workers.Remove(id)
+	c.gateways.Remove(id)
 }
 
 // ReleaseGateways closes the gateways' streams, so that they try another scheduler.
 func (c *Core) ReleaseGateways() {
-	for _, header := range c.gateways.listHeaders() {
+	for _, header := range listHeaders(&c.gateways) {
 		c.closeStream(header.id, catalog.Errorf(catalog.Unavailable, "this scheduler has lost contact with the leader"))
 	}
 }
@@ -258,7 +259,7 @@ func (c *Core) closeStream(id StreamID, reason error) {
 
 // closeStreams closes the stream of each node for which getReason gives an error.
 func (c *Core) closeStreams(getReason func(name string) error) {
-	for _, header := range append(c.workers.listHeaders(), c.gateways.listHeaders()...) {
+	for _, header := range append(listHeaders(&c.workers), listHeaders(&c.gateways)...) {
 		if reason := getReason(header.name); reason != nil {
 			c.closeStream(header.id, reason)
 		}

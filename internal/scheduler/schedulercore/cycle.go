@@ -51,13 +51,12 @@ func (l *leader) runDueCycle(now time.Duration) {
 func (l *leader) planStep(now time.Duration) *planner.Step {
 	step := &planner.Step{Now: now, ArchivedSequence: l.getPublishableSequence(), ExpiredNumber: l.core.getExpiredNumber(now)}
 	step.OldestReadable = l.findOldestReadable(now)
-	l.expireSilentWorkers(now)
-	l.markPostponedSuspects(now)
-	step.MassFailure = l.isMassFailure(now) || l.awaitsInventories(now)
+	l.liveness.ExpireSilentWorkers(now)
+	step.MassFailure = l.liveness.IsMassFailure(now) || l.awaitsInventories(now)
 	// The first publication would end the wait for a restore, and a change can precede the first refused node.
 	step.WithholdsPublications = l.core.isUnpublishedAndAwaitingRestore(now)
 	// It takes the whole step, so it leaves urgent ones to the planner.
-	if l.extraCycleAt == timeline.Never && l.areVerdictsCurrent(now) && l.collector.PlanExpiredCopies(step) {
+	if l.extraCycleAt == timeline.Never && l.liveness.AreVerdictsCurrent(now) && l.collector.PlanExpiredCopies(step) {
 		return step
 	}
 	l.addWorkerOperations(step)
@@ -72,7 +71,7 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	l.planner.Plan(step)
 	l.probeDestinations(step)
 	// A drop relies on the liveness of the other holders.
-	if l.areVerdictsCurrent(now) {
+	if l.liveness.AreVerdictsCurrent(now) {
 		l.collector.Plan(step)
 	}
 	l.advanceRecovery(step)

@@ -220,7 +220,7 @@ func (l *leader) waiveFence(now time.Duration) bool {
 	roster := l.state.Catalog().Roster()
 	f.lostWorkers = map[string]bool{}
 	for _, name := range slices.Concat(roster.GetNames(), roster.GetPreviousNames()) {
-		if tracker := l.workers.byName[name]; tracker == nil || now-tracker.heardAt >= l.getFenceTimeout() {
+		if tracker := l.workers.byName[name]; tracker == nil || now-tracker.HeardAt() >= l.getFenceTimeout() {
 			f.lostWorkers[name] = true
 		}
 	}

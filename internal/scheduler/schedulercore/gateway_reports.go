@@ -162,7 +162,7 @@ func (t *gatewayTracker) getServedNumber(now time.Duration) uint64 {
 }
 
 func (l *leader) expireSilentGateways(now time.Duration) {
-	limit := l.getSilenceLimit(l.settings.SilenceTimeout(), now)
+	limit := l.liveness.GetSilenceLimit(l.settings.SilenceTimeout(), now)
 	names, processesByName := l.gateways.byName.KeyValues()
 	for index, processes := range processesByName {
 		remaining := slices.DeleteFunc(processes, func(tracker *gatewayTracker) bool {
@@ -183,7 +183,7 @@ func (l *leader) expireSilentGateways(now time.Duration) {
 // isGatewayLagging gives no verdict while the gateway may be changing schedulers.
 func (l *leader) isGatewayLagging(tracker *gatewayTracker, now time.Duration) bool {
 	limit := now - l.settings.SilenceTimeout()
-	mayBeReconnecting := l.formerInterval.isUsedBy(tracker.applied, now) || l.isInGrace(now) && tracker.heardAt <= limit
+	mayBeReconnecting := l.formerInterval.isUsedBy(tracker.applied, now) || l.liveness.IsInGrace(now) && tracker.heardAt <= limit
 	return tracker.firstHeardAt <= limit && !mayBeReconnecting && tracker.applied < l.core.output.releaseTimes.GetNumberAt(limit)
 }
 

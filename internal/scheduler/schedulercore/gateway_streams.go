@@ -6,6 +6,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/streams"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -22,7 +23,7 @@ type gatewayStream struct {
 	isSynchronized bool
 	// mayRevealRollback means that the gateway's snapshot may have changes that a recovery lacked, so that it must keep it.
 	mayRevealRollback bool
-	reportQueue
+	streams.ReportQueue
 	offer *pb.SnapshotOffer
 	// reportedNumber is the applied number of the last report.
 	reportedNumber uint64
@@ -37,7 +38,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	if err := c.CheckNotAwaitingRestore(now); err != nil && hello.GetClusterId() == "" {
 		return err
 	}
-	if count := len(c.gateways.byName[name]); count >= maxGatewayStreams || count >= maxGatewayStreamsAtStart && hello.GetApplied() == 0 {
+	if count := len(c.gateways.ListByName(name)); count >= maxGatewayStreams || count >= maxGatewayStreamsAtStart && hello.GetApplied() == 0 {
 		return catalog.Errorf(catalog.Unavailable, "gateway %q already has %d streams to this scheduler: give each gateway its own token", name, count)
 	}
 	// A gateway that may be serving this cluster's chunks must get their corrections.
@@ -51,7 +52,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, offer: hello.GetOffer()}
 	// Only the first report has the gateway's sequence.
 	stream.mayRevealRollback = hello.GetApplied() != 0 && c.findRollback(hello.GetApplied(), math.MaxUint64) != 0
-	c.gateways.add(stream)
+	c.gateways.Add(id, name, stream)
 	c.synchronizeGateway(stream)
 	return nil
 }
@@ -59,7 +60,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 // ReceiveGatewayReport takes ownership of the report, sets its name, and removes the tag of its archived_sequence.
 func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now time.Duration) {
 	const maxListEntries = 1 << 16
-	stream := c.gateways.byID[id]
+	stream := c.gateways.Find(id)
 	if stream == nil {
 		return
 	}
@@ -72,7 +73,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	}
 	report.Name = stream.name
 	report.ArchivedSequence = c.discountLostSequence(decodeSequence(report.GetArchivedSequence()))
-	stream.addReport(c.forwarder.sequence, report.GetSequence())
+	stream.AddReport(c.forwarder.sequence, report.GetSequence())
 	lastChange := c.getReleasedChange()
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
 	confirmsEpoch := nodeprotocol.GetEpoch(stream.reportedNumber) < nodeprotocol.GetEpoch(report.GetApplied())
@@ -89,12 +90,12 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 // that, so the current number was the newest after those reports were sent.
 func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 	batch := c.findAcknowledgedBatch(barrier)
-	for _, stream := range c.gateways.all {
+	for _, stream := range c.gateways.All() {
 		if !stream.isSynchronized {
 			continue
 		}
-		if stream.acknowledgeBatch(batch) || barrier.GetPeriodic() {
-			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.acknowledged, ReportNow: barrier.GetFirstOfTerm(), RequestsTestReads: true}
+		if stream.AcknowledgeBatch(batch) || barrier.GetPeriodic() {
+			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.Acknowledged, ReportNow: barrier.GetFirstOfTerm(), RequestsTestReads: true}
 			heartbeat.ArchivedSequence = c.tagSequence(c.state.AnnouncedSequence())
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)
 			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})

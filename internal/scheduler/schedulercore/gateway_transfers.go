@@ -117,7 +117,7 @@ func (t *gatewayTable) listTransferNumbers() (numbers []uint64) {
 
 func (c *Core) pushDelta(commit *Commit) {
 	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
-	for _, stream := range slices.Clone(c.gateways.all) {
+	for _, stream := range slices.Clone(c.gateways.All()) {
 		switch {
 		case !stream.isSynchronized:
 			c.synchronizeGateway(stream)
@@ -129,5 +129,5 @@ func (c *Core) pushDelta(commit *Commit) {
 			c.output.SendDeltas(stream.id, [][]byte{commit.encodedDelta})
 		}
 	}
-	c.pushJoins(c.gateways.all...)
+	c.pushJoins(c.gateways.All()...)
 }

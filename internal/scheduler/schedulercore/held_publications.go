@@ -89,7 +89,7 @@ func (c *Core) releasePublications(storedSequence uint64, now time.Duration) (ha
 	o.storedSequence = max(o.storedSequence, storedSequence)
 	for len(o.held) > 0 && (o.held[0].sequence <= o.storedSequence || now >= o.held[0].deadline) {
 		for _, update := range o.held[0].updates {
-			if c.gateways.byID[update.stream] != nil {
+			if c.gateways.Find(update.stream) != nil {
 				update.send()
 			}
 		}

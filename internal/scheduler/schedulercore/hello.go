@@ -58,7 +58,7 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 		}
 		if err := c.CheckNotAwaitingRestore(now); err != nil && !c.hasPublished() {
 			// These gateways connected first. Their next Welcome makes them discard the empty snapshot.
-			for _, header := range c.gateways.listHeaders() {
+			for _, header := range listHeaders(&c.gateways) {
 				c.closeStream(header.id, err)
 			}
 		}

@@ -1,12 +1,12 @@
 package schedulercore
 
 import (
-	"container/list"
 	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/liveness"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
@@ -25,6 +25,7 @@ type leader struct {
 	planner   Planner
 	collector *planner.Collector
 	workers   workerTable
+	liveness  *liveness.Table
 	gateways  gatewayTable
 	objects   *objectcore.Tracker
 	faults    *quarantine.Tracker[*gatewayTracker]
@@ -45,7 +46,6 @@ type leader struct {
 
 	formerInterval formerInterval
 
-	grace      gracePeriod
 	lastTickAt time.Duration
 	// The next periodic barrier commits the time since intervalStartedAt, when intervalNumber was the newest.
 	intervalStartedAt time.Duration
@@ -67,17 +67,11 @@ type leader struct {
 }
 
 type batchSource struct {
+	liveness.Source
 	session uint64
 	// batchTimes holds when each sequence was received.
 	batchTimes timeline.Timeline
-	receivedAt time.Duration
 	hasNodes   bool
-	// workerReportAt is the time of its latest batch with a worker's report.
-	workerReportAt time.Duration
-	// After a gap between batches, its workers have until caughtUpAt to be heard again.
-	caughtUpAt time.Duration
-	// reporting holds the trackers of its alive workers that are not overdue, longest silent first.
-	reporting list.List
 }
 
 func newLeader(core *Core, term uint64, now time.Duration) *leader {
@@ -96,14 +90,8 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l.resumeRollbackClaims(core.timers)
 	l.archive = newArchiveProgress(current, now)
 	l.timelines, l.lastSubmittedChange = newTimelineTable(), current.Catalog().LastChange()
-	l.workers.initialize(core, now)
+	l.initializeWorkers(now)
 	l.gateways.initialize(core, now)
-	l.extendGrace(now)
-	l.grace.startedAt = resumeTimer(core.timers.GetGraceMilliseconds(), now)
-	if core.timers.GetOverloaded() {
-		// An overload that continues is reported again within this time.
-		l.grace.overloadEndsAt = now + l.settings.HeartbeatInterval
-	}
 	l.faults = quarantine.NewTracker(current, observedFleet{l}, core.config.Session)
 	for version := range current.UnsettledVersions() {
 		l.objects.ObserveVersion(version)
@@ -187,7 +175,8 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 		}
 		l.nextCycleAt, l.nextBarrierAt = min(l.nextCycleAt, now+l.settings.Cycle), min(l.nextBarrierAt, now+l.settings.HeartbeatInterval)
 		if commit.Command.GetInitialize() != nil {
-			l.grace, l.formerInterval = gracePeriod{}, formerInterval{}
+			l.liveness.EndGrace()
+			l.formerInterval = formerInterval{}
 		}
 	}
 	if commit.Command.GetBarrier() != nil {
@@ -231,18 +220,18 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		index, l.sources = len(l.sources), append(l.sources, &batchSource{session: batch.GetId().GetSession()})
 	}
 	source := l.sources[index]
-	if now-source.receivedAt > getFlushInterval(l.settings)+getBatchDelay(l.settings) {
-		source.caughtUpAt = now + l.settings.OverdueTimeout()
+	if now-source.ReceivedAt > getFlushInterval(l.settings)+getBatchDelay(l.settings) {
+		source.CaughtUpAt = now + l.settings.OverdueTimeout()
 	}
 	source.batchTimes.Record(batch.GetId().GetSequence(), now)
 	source.batchTimes.Trim(now - l.settings.WitnessLease())
 	if len(batch.GetWorkers()) > 0 {
-		source.workerReportAt = now
+		source.WorkerReportAt = now
 	}
-	source.receivedAt, source.hasNodes = now, source.hasNodes || len(batch.GetWorkers())+len(batch.GetGateways()) > 0
+	source.ReceivedAt, source.hasNodes = now, source.hasNodes || len(batch.GetWorkers())+len(batch.GetGateways()) > 0
 
 	if batch.GetOverloaded() {
-		l.observeOverload(now)
+		l.liveness.ObserveOverload(now)
 	}
 
 	// A worker without a delta learns a number from the next heartbeat.
@@ -279,13 +268,23 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	l.markOverdueWorkers(now)
 }
 
+func (l *leader) markOverdueWorkers(now time.Duration) {
+	sources := make([]*liveness.Source, len(l.sources))
+	for index, source := range l.sources {
+		sources[index] = &source.Source
+	}
+	if l.liveness.MarkOverdueWorkers(sources, getBatchDelay(l.settings), now) {
+		l.requestCycle(now)
+	}
+}
+
 // expireSources forgets the schedulers that have gone silent. Their nodes are
 // silent through no fault of their own.
 func (l *leader) expireSources(now time.Duration) {
 	l.sources = slices.DeleteFunc(l.sources, func(source *batchSource) bool {
-		isSilent := now-source.receivedAt > l.settings.HeartbeatInterval*3/2
+		isSilent := now-source.ReceivedAt > l.settings.HeartbeatInterval*3/2
 		if isSilent && source.hasNodes {
-			l.extendGrace(now)
+			l.liveness.ExtendGrace(now)
 		}
 		return isSilent
 	})

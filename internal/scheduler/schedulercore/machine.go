@@ -6,6 +6,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/streams"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -16,7 +17,7 @@ const MaxUpdateBytes = 3 << 20
 type Machine struct {
 	state   *placement.State
 	routing snapshot.Outline
-	history deltaHistory
+	history streams.DeltaHistory
 }
 
 // Commit is an applied command.
@@ -59,12 +60,16 @@ func (m *Machine) Apply(term uint64, command *pb.Command) *Commit {
 		base := m.routing
 		// Gateways get no commit of a recovery.
 		if m.advance(delta, commit.RoutingChange); m.state.IsRestoring() {
-			m.history = deltaHistory{}
+			m.history = streams.DeltaHistory{}
 		} else {
-			commit.encodedDelta = m.history.addDelta(base, m.routing, delta, m.state.GetExpiredNumber())
+			commit.encodedDelta = m.history.AddDelta(base, m.routing, delta, m.state.GetExpiredNumber())
 		}
 	}
 	return commit
+}
+
+func (m *Machine) findDeltas(number uint64) (updates [][]byte, checksum uint64, found bool) {
+	return m.history.FindDeltas(m.routing, number)
 }
 
 // advance panics if the snapshot finds the state inconsistent: stopping is safer

@@ -35,19 +35,19 @@ func mayBeRefused(worker placement.Worker) bool {
 // observeOutdatedWorker restarts the repair_delay of a suspect worker, until its copies are replaced.
 func (l *leader) observeOutdatedWorker(name string, now time.Duration) {
 	tracker := l.workers.byName[name]
-	if tracker == nil || tracker.liveness != placement.Suspect || !mayBeRefused(tracker.worker) {
+	if tracker == nil || tracker.Verdict() != placement.Suspect || !mayBeRefused(tracker.worker) {
 		return
 	}
 	if counts := tracker.worker.Usage().Count; counts[placement.Listed]+counts[placement.Confirmed] > 0 {
-		tracker.isRefused, tracker.heardAt = true, now-l.settings.SilenceTimeout()
-		l.workers.setVerdict(tracker, placement.Suspect)
+		tracker.isRefused = true
+		l.liveness.RestartSilence(tracker.Tracker, now-l.settings.SilenceTimeout())
 		l.workers.markChanged(tracker)
 	}
 }
 
 // isOutdated reports whether the worker is suspect because it is refused.
 func (t *workerTracker) isOutdated() bool {
-	return t.isRefused && t.liveness == placement.Suspect && mayBeRefused(t.worker)
+	return t.isRefused && t.Verdict() == placement.Suspect && mayBeRefused(t.worker)
 }
 
 func (l *leader) addOutdatedDrain(step *planner.Step, tracker *workerTracker) {

@@ -16,7 +16,7 @@ const maxRunningAudits = 16
 type observedFleet struct{ *leader }
 
 func (f observedFleet) CountLiveWorkers() int {
-	return len(f.workers.byName) - f.workers.byLiveness[placement.Dead].Len()
+	return len(f.workers.byName) - f.liveness.CountWorkers(placement.Dead)
 }
 
 func (f observedFleet) FindAccusedWorker(id uint32, applied uint64) placement.Worker {

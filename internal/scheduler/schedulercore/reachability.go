@@ -41,11 +41,10 @@ func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration)
 	if r.deferredSource == nil || now-r.deferredAt > l.settings.HeartbeatInterval {
 		return
 	}
-	if l.isDeadAndRevoked(tracker) || tracker.isUnreachable() || tracker.liveness == placement.Dead && now >= r.validUntil {
+	if l.isDeadAndRevoked(tracker) || tracker.isUnreachable() || tracker.Verdict() == placement.Dead && now >= r.validUntil {
 		return
 	}
-	l.recordArrival(tracker, r.deferredSource, now)
-	l.workers.setVerdict(tracker, placement.Alive)
+	l.liveness.RecordArrival(tracker.Tracker, &r.deferredSource.Source, now)
 	r.deferredSource = nil
 }
 
@@ -106,7 +105,7 @@ func (l *leader) isProbeOutdated(tracker *workerTracker, now time.Duration) bool
 		// A new leader spreads its first probes over one period.
 		r.periodicProbeAt = now + l.settings.RepairDelay/phaseCount*time.Duration(phaseCount-tracker.worker.ID()%phaseCount)
 	}
-	isReturning := tracker.liveness != placement.Alive && now >= r.validUntil
+	isReturning := tracker.Verdict() != placement.Alive && now >= r.validUntil
 	return tracker.worker.IsReachable() && (now >= r.periodicProbeAt || isReturning || tracker.awaitsProbe(now))
 }
 
@@ -170,7 +169,7 @@ func (l *leader) isDetouring(gateway *gatewayTracker, now time.Duration) bool {
 
 // isConfirmed reports whether the worker has passed a probe that a gateway had requested.
 func (t *workerTracker) isConfirmed(now time.Duration) bool {
-	return now < t.reachability.confirmedUntil && t.worker.IsReachable() && t.liveness == placement.Alive
+	return now < t.reachability.confirmedUntil && t.worker.IsReachable() && t.Verdict() == placement.Alive
 }
 
 // explainReachability returns "" unless most gateways report a worker that a scheduler reaches.
@@ -191,5 +190,5 @@ func (t *workerTracker) isUnreachable() bool {
 	if result := t.reachability.probeResult; result != nil && *result == "" {
 		return false
 	}
-	return t.worker.ProbeError() != "" || t.liveness != placement.Alive && !t.worker.IsReachable()
+	return t.worker.ProbeError() != "" || t.Verdict() != placement.Alive && !t.worker.IsReachable()
 }

@@ -23,7 +23,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 	observed := l.observeWorkers(now)
 	status := &pb.GetStatusResponse{
 		ClusterId: c.state.ClusterID(), Snapshot: c.state.Number(), Watermark: c.state.Watermark(),
-		PendingChanges: int64(c.state.PendingChangeCount()), MassFailure: l.isMassFailure(now), Restoring: c.state.IsRestoring(),
+		PendingChanges: int64(c.state.PendingChangeCount()), MassFailure: l.liveness.IsMassFailure(now), Restoring: c.state.IsRestoring(),
 		Downloads: c.state.Totals().Count[placement.Assigned], Gateways: uint32(l.gateways.byName.Len()),
 		CommandVersion: c.state.CommandVersion(), VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(observed), WrongObjects: l.objects.ListWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
@@ -44,8 +44,8 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		status.OldestChangeSeconds = l.getChangeAge(oldest, now).Seconds()
 		break
 	}
-	for tracker := range l.workers.iterateTrackers(placement.Suspect) {
-		status.NextRepairSeconds = l.getTimeUntilDead(tracker, now).Seconds()
+	for tracker := range l.liveness.IterateTrackers(placement.Suspect) {
+		status.NextRepairSeconds = l.liveness.GetTimeUntilDead(tracker, now).Seconds()
 		break
 	}
 	status.AwaitedClusterId, status.RestoreWaitingReason = c.getAwaitedClusterID(now), l.recovery.waitingReason

@@ -53,12 +53,12 @@ func (l *leader) observeWorkers(now time.Duration) workerObservations {
 	if !l.areCyclesStopped(now) {
 		return nil
 	}
-	observed, limit := workerObservations{}, l.getSilenceLimit(l.settings.SilenceTimeout(), now)
+	observed, limit := workerObservations{}, l.liveness.GetSilenceLimit(l.settings.SilenceTimeout(), now)
 	for worker := range l.state.Workers() {
 		tracker := l.workers.byName[worker.Name()]
-		hasNewSession := tracker.unregisteredReportAt > max(limit, tracker.heardAt, 0)
+		hasNewSession := tracker.unregisteredReportAt > max(limit, tracker.HeardAt(), 0)
 		switch {
-		case worker.Liveness() == placement.Dead || worker.Liveness() == placement.Alive && tracker.heardAt > limit:
+		case worker.Liveness() == placement.Dead || worker.Liveness() == placement.Alive && tracker.HeardAt() > limit:
 		case hasNewSession && worker.ProbeError() == "":
 			observed[worker] = observedUnregistered
 		case worker.Liveness() == placement.Alive:

@@ -63,6 +63,13 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		tracker.report = report
 		t.markChanged(tracker)
 	}
+	isForChange := func(id uint64) bool {
+		replica := l.findDownload(worker, id)
+		return !replica.IsZero() && replica.Reason() == pb.Reason_REASON_CHANGE
+	}
+	if len(t.urgent) < len(t.byName) && slices.ContainsFunc(report.GetComplete(), isForChange) {
+		t.urgent = append(t.urgent, tracker)
+	}
 	l.probeForNewCopies(tracker, report, now)
 	l.objects.ReceiveDownloadFailures(worker, report.GetFailures())
 	l.objects.ReceiveSuspectObjects(worker, report.GetSuspectObjects())
@@ -79,7 +86,7 @@ func (l *leader) expediteReport(worker placement.Worker, report *pb.WorkerReport
 }
 
 func (l *leader) isDeadAndRevoked(tracker *workerTracker) bool {
-	return tracker.liveness == placement.Dead && l.state.IsRevoked(tracker.worker.Name())
+	return tracker.Verdict() == placement.Dead && l.state.IsRevoked(tracker.worker.Name())
 }
 
 func (l *leader) findReplica(worker placement.Worker, versionID uint64) placement.Replica {
@@ -126,15 +133,17 @@ func (l *leader) addWorkerOperations(step *planner.Step) {
 	}
 	t.registrations, t.registrationIndexes, l.recovery.readmitsAdopters = nil, nil, l.readmitsAdopters(step)
 
+	// After a failover, the reports of repairs can fill many steps.
+	t.changed, t.urgent = slices.Insert(t.changed, 0, t.urgent...), nil
 	for len(t.changed) > 0 && !step.IsHalfFull() {
 		tracker := t.changed[0]
 		t.changed[0], t.changed = nil, t.changed[1:]
-		tracker.isChanged = false
-		if t.byName[tracker.worker.Name()] != tracker {
+		if !tracker.isChanged || t.byName[tracker.worker.Name()] != tracker {
 			continue
 		}
+		tracker.isChanged = false
 		if isRegistering[tracker.worker.Name()] {
-			tracker.isRemovable = false
+			tracker.IsRemovable = false
 		}
 		countBefore := len(step.Operations)
 		l.addStatusOperations(step, tracker)
@@ -169,8 +178,8 @@ func (t *workerTable) finishCycle(isRejected bool) {
 
 func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker) {
 	worker := tracker.worker
-	if tracker.liveness != worker.Liveness() {
-		step.Add(&pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID(), Liveness: tracker.liveness})
+	if tracker.Verdict() != worker.Liveness() {
+		step.Add(&pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID(), Liveness: tracker.Verdict()})
 	}
 	l.addRouteOperation(step, tracker)
 	l.addOutdatedDrain(step, tracker)
@@ -182,7 +191,7 @@ func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker)
 			tracker.reachability.probeResult = nil
 		}
 	}
-	if tracker.isRemovable && worker.VersionCount() == 0 {
+	if tracker.IsRemovable && worker.VersionCount() == 0 {
 		step.Add(&pb.Operation{Kind: placement.OpRemoveWorker, Worker: worker.ID()})
 	}
 }
@@ -196,7 +205,7 @@ func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker
 	}
 	// A worker that reports and is unreachable stays dead, and the planner would
 	// forget each of its copies as soon as it was recorded.
-	isDead := l.workers.byName[worker.Name()].liveness == placement.Dead
+	isDead := l.workers.byName[worker.Name()].Verdict() == placement.Dead
 	// Unknown copies come first, because a removal makes the report too old for them.
 	var listed []uint64
 	if !isDead && applied >= worker.LastRemoval() {

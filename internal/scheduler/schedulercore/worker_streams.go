@@ -8,6 +8,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/streams"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -32,7 +33,7 @@ type workerStream struct {
 	isUnregistered bool
 	// hasRoute means that the last assignment has asked for tunnels.
 	hasRoute bool
-	reportQueue
+	streams.ReportQueue
 	// witness is that of the latest report, and pushedSequence the last that pushPosition has sent.
 	witness        *pb.WitnessReport
 	pushedSequence uint64
@@ -52,7 +53,7 @@ func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.He
 			c.closeStream(earlier.id, catalog.Errorf(catalog.Unavailable, "node %q has opened another stream", name))
 		}
 		evidence := c.verifyEvidence(hello.GetArchiveProof(), hello.GetRevokedNodes())
-		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, evidence: evidence, helloNumber: hello.GetApplied()})
+		c.workers.Add(id, name, &workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, evidence: evidence, helloNumber: hello.GetApplied()})
 	}
 	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
 	return nil
@@ -60,15 +61,15 @@ func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.He
 
 // findWorkerStream returns the worker's only stream, or nil.
 func (c *Core) findWorkerStream(name string) *workerStream {
-	if streams := c.workers.byName[name]; len(streams) > 0 {
-		return streams[0]
+	if open := c.workers.ListByName(name); len(open) > 0 {
+		return open[0]
 	}
 	return nil
 }
 
 // ReceiveWorkerReport takes ownership of the report, and sets its name and operator.
 func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now time.Duration) {
-	stream := c.workers.byID[id]
+	stream := c.workers.Find(id)
 	if stream == nil {
 		return
 	}
@@ -102,7 +103,7 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 	formerSequence := stream.witness.GetPosition().GetSequence()
 	confirmsPosition := formerSequence < min(stream.pushedSequence, report.GetWitness().GetPosition().GetSequence())
 	stream.witness = report.GetWitness()
-	stream.addReport(c.forwarder.sequence, stream.witness.GetSentAt())
+	stream.AddReport(c.forwarder.sequence, stream.witness.GetSentAt())
 	c.queueWorkerReport(report, size, confirmsPosition, now)
 }
 
@@ -206,7 +207,7 @@ func (c *Core) sendDeltaPages(stream *workerStream, delta *pb.Assignment) {
 // pushSettings follows the commit's other assignments, because its deltas have no
 // entries and the checksum after the commit.
 func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
-	for _, stream := range c.workers.all {
+	for _, stream := range c.workers.All() {
 		if !stream.isSynchronized {
 			continue
 		}
@@ -219,7 +220,7 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 	c.renewMemberLeases()
 	batch, position, proof := c.findAcknowledgedBatch(barrier), c.getPosition(), c.buildArchiveProof(barrier)
-	for _, stream := range c.workers.all {
+	for _, stream := range c.workers.All() {
 		if !stream.isSynchronized {
 			c.synchronizeWorker(stream)
 		}
@@ -236,8 +237,8 @@ func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)
 		}
 		if c.canReplacePosition(stream.witness) {
-			if heartbeat.Position = position; stream.acknowledgeBatch(batch) && canGetLease(c.state.WorkerByName(stream.name)) {
-				heartbeat.AcknowledgedSequence = stream.acknowledged
+			if heartbeat.Position = position; stream.AcknowledgeBatch(batch) && canGetLease(c.state.WorkerByName(stream.name)) {
+				heartbeat.AcknowledgedSequence = stream.Acknowledged
 			}
 		}
 		setExtendedLease(heartbeat, barrier, stream.witness)

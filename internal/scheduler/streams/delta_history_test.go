@@ -1,4 +1,4 @@
-package schedulercore
+package streams
 
 import (
 	"strings"
@@ -19,17 +19,18 @@ func TestHistoryKeepsTheRetentionUpToTheSizeOfASnapshot(t *testing.T) {
 	}
 	outline, err := snapshot.EmptyOutline().Advance(&pb.SnapshotDelta{Number: 1, Full: true}, totals)
 	require.NoError(t, err)
-	machine := &Machine{routing: outline}
+	var history DeltaHistory
 	addDeltas := func(count int, expiredNumber uint64) {
 		for range count {
-			base := machine.routing
+			base := outline
 			delta := &pb.SnapshotDelta{Base: base.Number(), Number: base.Number() + 1, RevokedNodes: []string{strings.Repeat("x", deltaBytes)}}
-			machine.advance(delta, snapshot.ChunkTotals{})
-			require.NotNil(t, machine.history.addDelta(base, machine.routing, delta, expiredNumber))
+			outline, err = base.Advance(delta, snapshot.ChunkTotals{})
+			require.NoError(t, err)
+			require.NotNil(t, history.AddDelta(base, outline, delta, expiredNumber))
 		}
 	}
 	hasDeltas := func(number uint64) bool {
-		_, _, found := machine.findDeltas(number)
+		_, _, found := history.FindDeltas(outline, number)
 		return found
 	}
 
@@ -39,7 +40,7 @@ func TestHistoryKeepsTheRetentionUpToTheSizeOfASnapshot(t *testing.T) {
 	assert.True(t, hasDeltas(15))
 	assert.False(t, hasDeltas(14))
 	addDeltas(1, 32)
-	assert.Len(t, machine.history.updates, versionCount*historyBytesPerVersion/deltaBytes-1)
+	assert.Len(t, history.updates, versionCount*historyBytesPerVersion/deltaBytes-1)
 	addDeltas(60, 32)
-	assert.Len(t, machine.history.updates, versionCount*snapshotBytesPerVersion/deltaBytes-1)
+	assert.Len(t, history.updates, versionCount*snapshotBytesPerVersion/deltaBytes-1)
 }

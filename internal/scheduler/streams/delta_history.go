@@ -1,4 +1,4 @@
-package schedulercore
+package streams
 
 import (
 	"cmp"
@@ -20,8 +20,8 @@ const (
 	historyEntryBytes = 128
 )
 
-// deltaHistory holds the recent deltas for gateways that reconnect or restart.
-type deltaHistory struct {
+// DeltaHistory holds the recent deltas for gateways that reconnect or restart.
+type DeltaHistory struct {
 	// updates are encoded pb.GatewayUpdate messages, whose elements are never modified. Each applies to its element of bases.
 	updates   [][]byte
 	bases     []snapshotIdentity
@@ -34,8 +34,8 @@ func identifySnapshot(s snapshot.Outline) snapshotIdentity {
 	return snapshotIdentity{s.Number(), s.CombinedChecksum()}
 }
 
-// addDelta returns the encoded update from base to next, or nil if it is too large to be kept.
-func (h *deltaHistory) addDelta(base, next snapshot.Outline, delta *pb.SnapshotDelta, expiredNumber uint64) []byte {
+// AddDelta returns the encoded update from base to next, or nil if it is too large to be kept.
+func (h *DeltaHistory) AddDelta(base, next snapshot.Outline, delta *pb.SnapshotDelta, expiredNumber uint64) []byte {
 	getLimit := func(baseNumber uint64) int {
 		if baseNumber < expiredNumber {
 			return max(minHistoryBytes, historyBytesPerVersion*next.VersionCount())
@@ -44,7 +44,7 @@ func (h *deltaHistory) addDelta(base, next snapshot.Outline, delta *pb.SnapshotD
 	}
 	encoded, err := proto.Marshal(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}})
 	if err != nil || len(encoded)+historyEntryBytes > getLimit(base.Number()) {
-		*h = deltaHistory{}
+		*h = DeltaHistory{}
 		return nil
 	}
 	h.updates, h.bases = append(h.updates, encoded), append(h.bases, identifySnapshot(base))
@@ -54,14 +54,15 @@ func (h *deltaHistory) addDelta(base, next snapshot.Outline, delta *pb.SnapshotD
 	return encoded
 }
 
-// findDeltas returns the deltas that follow snapshot `number`, if they are all kept, and that snapshot's checksum.
-func (m *Machine) findDeltas(number uint64) (updates [][]byte, checksum uint64, found bool) {
-	if number == m.routing.Number() {
-		return nil, m.routing.CombinedChecksum(), true
+// FindDeltas returns the deltas that follow snapshot `number`, if they are all kept, and that
+// snapshot's checksum. newest is the result of the last delta.
+func (h *DeltaHistory) FindDeltas(newest snapshot.Outline, number uint64) (updates [][]byte, checksum uint64, found bool) {
+	if number == newest.Number() {
+		return nil, newest.CombinedChecksum(), true
 	}
-	index, found := slices.BinarySearchFunc(m.history.bases, number, func(base snapshotIdentity, number uint64) int { return cmp.Compare(base.number, number) })
+	index, found := slices.BinarySearchFunc(h.bases, number, func(base snapshotIdentity, number uint64) int { return cmp.Compare(base.number, number) })
 	if !found || number == 0 {
 		return nil, 0, false
 	}
-	return m.history.updates[index:], m.history.bases[index].checksum, true
+	return h.updates[index:], h.bases[index].checksum, true
 }
