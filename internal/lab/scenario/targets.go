@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 )
@@ -32,8 +31,11 @@ func drawItems[T any](random *rand.Rand, items []T, count int) []T {
 // event.Select, random ones make up the difference.
 func (f *Fleet) SelectWorkers(event Event, catalog *Catalog, observer FleetObserver) []int {
 	candidates := f.orderCandidates(event, catalog, observer)
+	if event.Provider != "" && event.Count+event.Operators == 0 {
+		return candidates
+	}
 	if event.Operators == 0 {
-		return candidates[:min(cmp.Or(event.Count, len(candidates)), len(candidates))]
+		return candidates[:min(event.Count, len(candidates))]
 	}
 	operators := map[string]bool{}
 	for _, worker := range candidates {

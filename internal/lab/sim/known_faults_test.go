@@ -238,7 +238,7 @@ events:
 	end := c.now + 15*time.Second
 	require.NoError(t, c.runUntil(func() bool {
 		// A client connects to the scheduler that follows its last one.
-		gateway.process.schedulerIndex = laggingIndex + scenario.SchedulerCount - 1
+		gateway.process.schedulerIndex = (laggingIndex + scenario.SchedulerCount - 1) % scenario.SchedulerCount
 		return c.now > end
 	}))
 	assert.Equal(t, laggingNumber, gateway.process.gateway.Snapshot().Number())

@@ -52,7 +52,7 @@ func planCandidates(s *scenario.Scenario, maxPortProxies int) candidatePlan {
 			spareCount = len(fleet.Workers)
 		}
 		// Spares come from one fixed order, so that the events share them.
-		spares := scenario.Event{Class: event.Class, Count: spareCount}
+		spares := scenario.Event{Class: event.Class, Provider: event.Provider, Count: spareCount}
 		if event.Operators > 0 && len(candidates) > 0 {
 			spares.Operators = (spareCount*event.Operators + len(candidates) - 1) / len(candidates)
 		}
