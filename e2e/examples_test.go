@@ -107,9 +107,10 @@ func TestExampleGatewayCountsRowsWithFailover(t *testing.T) {
 	requireResponse(t, "GET", url+"events?from=0", "", 400)
 	w.putChunk(100, 200, 1)
 	killNode(t, dev.getNode("worker-1"))
-	assert.Contains(t, requireResponse(t, "GET", url+"events?from=90&to=200", "", 200), `"row_count":110,`)
+	// Each range starts lower, so that the router's cache cannot answer it.
+	assert.Contains(t, requireResponse(t, "GET", url+"events?from=80&to=200", "", 200), `"row_count":120,`)
 	killNode(t, dev.getNode("worker-2"))
-	requireResponse(t, "GET", url+"events?from=90&to=200", "", 503)
+	requireResponse(t, "GET", url+"events?from=70&to=200", "", 503)
 }
 
 func TestExampleGatewayRefusesAStaleSnapshot(t *testing.T) {

@@ -97,9 +97,15 @@ func TestCancelledReaderLeavesItsMissToOthers(t *testing.T) {
 
 func TestHitsAreReportedApartFromReadsAndProbesBypassThem(t *testing.T) {
 	r := startRouter(t, map[string]string{"heartbeat_interval": "100ms"}, cachingConfig)
+	// A read of a part also counts for its chunk, and a hit must not.
+	r.cluster.DeleteChunks(0, 5000)
+	r.cluster.PutChunkInParts(0, 2000, 5000)
 	require.NoError(t, r.readRows(r.pinNewest()))
-	hasOnlyHits := func(reads *pb.VersionReads) bool { return reads.HitCount > 0 && reads.ReadCount == 0 }
-	for deadline := time.Now().Add(waitTimeout); !slices.ContainsFunc(r.cluster.LastReport.Load().GetHotVersions(), hasOnlyHits); {
+	hasOnlyHits := func(report *pb.GatewayReport) bool {
+		hasReads := func(reads *pb.VersionReads) bool { return reads.HitCount == 0 || reads.ReadCount > 0 }
+		return len(report.GetHotVersions()) > 0 && !slices.ContainsFunc(report.GetHotVersions(), hasReads)
+	}
+	for deadline := time.Now().Add(waitTimeout); !hasOnlyHits(r.cluster.LastReport.Load()); {
 		require.True(t, time.Now().Before(deadline), "no report has only hits")
 		require.NoError(t, r.readRows(r.pinNewest()))
 		time.Sleep(pollInterval)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 )
 
 // This file reads a chunk whose parts the pinned snapshot has. Its whole copies have the same bytes, so a
@@ -18,7 +19,7 @@ func (q *Query) openProven(ctx context.Context, chunk *Chunk, target readTarget)
 		return q.openBlocks(ctx, chunk, target)
 	}
 	if q.snapshot.Parts(chunk) != nil && !hasWholeCopies(q.router.selector.Snapshot(), chunk) {
-		q.router.reads.countRead(chunk.Version)
+		target.countWholeRead = sync.OnceFunc(func() { q.router.reads.countRead(chunk.Version) })
 		return q.openParts(ctx, chunk, target, true)
 	}
 	stream, err := q.openBlocks(ctx, chunk, target)

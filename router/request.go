@@ -27,6 +27,8 @@ type readTarget struct {
 	from, to int64
 	// keyField belongs to kindRows and kindEngine.
 	keyField string
+	// countWholeRead, if not nil, counts one read of the chunk for all reads of its parts that reach workers.
+	countWholeRead func()
 	// isShared means that the cache reads the stream, for any number of queries.
 	isShared bool
 	// These belong to kindEngine. An operator other than "" limits the replicas.

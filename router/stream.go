@@ -46,6 +46,9 @@ type replicaStream struct {
 func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget) (*replicaStream, error) {
 	s := &replicaStream{query: q, chunk: chunk, target: target, ctx: ctx}
 	q.router.reads.countRead(chunk.Version)
+	if chunk.IsPart() && target.countWholeRead != nil {
+		target.countWholeRead()
+	}
 	request := q.newReadRequest(s.chunk)
 	request.IsAnswerStarted, request.Size = &q.isAnswerStarted, s.estimateSize()
 	if s.target.kind == kindEngine {
