@@ -10,7 +10,8 @@ import (
 )
 
 // DeclareCopy makes schedulers that have no leader a copy of their cluster, with a new cluster ID. It dials only the
-// configured addresses. The client then belongs to the copy, and so does the file of LoadConfig, which gets its copy_id.
+// configured addresses. The client then belongs to the copy, and so does the file of LoadConfig, which gets its
+// copy_id.
 func (c *Client) DeclareCopy(ctx context.Context) (*pb.RecoveryResponse, error) {
 	c.forgetLearnedAddresses()
 	response, err := callScheduler(ctx, c, schedulerService.DeclareCopy, &pb.RecoveryRequest{})
@@ -42,7 +43,12 @@ func (c *Client) adoptCopyID(copyID string) error {
 		return nil
 	}
 	if err := clientfile.WriteCopyID(c.config.path, copyID); err != nil {
-		return fmt.Errorf("the call has taken effect, but later ones need 'copy_id: %q' in %s: %w", copyID, c.config.path, err)
+		return fmt.Errorf(
+			"the call has taken effect, but later ones need 'copy_id: %q' in %s: %w",
+			copyID,
+			c.config.path,
+			err,
+		)
 	}
 	return nil
 }

@@ -18,9 +18,15 @@ func readClientFile(t *testing.T, flag string) clientfile.File {
 	return file
 }
 
-// forgetClusterOfClient makes the default client one that has used no cluster, so that only the schedulers' own checks refuse it.
+// forgetClusterOfClient makes the default client one that has used no cluster, so that only the schedulers' own checks
+// refuse it.
 func (w workspace) forgetClusterOfClient() {
-	require.NoError(w.t, os.Remove(filepath.Join(readClientFile(w.t, w.getPath("cluster", "client.yaml")).Credentials, "schedulers.json")))
+	require.NoError(
+		w.t,
+		os.Remove(
+			filepath.Join(readClientFile(w.t, w.getPath("cluster", "client.yaml")).Credentials, "schedulers.json"),
+		),
+	)
 }
 
 func TestEmptySchedulersWithoutAnyEvidenceRefuseAFormerClient(t *testing.T) {
@@ -86,7 +92,9 @@ func TestCopyServesItsOwnNodesAndClientsOnly(t *testing.T) {
 	assert.NotContains(t, w.runCommand("node list %s", flag), "stray")
 	assert.NotContains(t, w.runCommand("node list"), "staging")
 
-	publisherConfig := strings.TrimSpace(w.runCommand("token create --role publisher --name etl --dataset staging %s", flag))
+	publisherConfig := strings.TrimSpace(
+		w.runCommand("token create --role publisher --name etl --dataset staging %s", flag),
+	)
 	w.runCommand("dataset create staging %s", flag)
 	assert.Contains(t, w.runCommand("dataset list --config %s", publisherConfig), "staging")
 

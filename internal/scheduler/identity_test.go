@@ -34,11 +34,17 @@ func TestEmptyClusterTellsTheCallerOfAnotherClusterNothing(t *testing.T) {
 		"a name that is revoked":        {"revoked", api.SchedulerServiceListDatasetsProcedure, "Accept", "*/*", http.StatusForbidden, false},
 		"one that only here is revoked": {"revoked", api.SchedulerServiceListDatasetsProcedure, addresslist.ClusterIDHeader, clusterid.New(), http.StatusServiceUnavailable, false},
 	} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+leader.address+test.procedure, strings.NewReader("{}"))
+		request, err := http.NewRequestWithContext(
+			t.Context(),
+			http.MethodPost,
+			"https://"+leader.address+test.procedure,
+			strings.NewReader("{}"),
+		)
 		require.NoError(t, err)
 		request.Header.Set("Content-Type", "application/json")
 		request.Header.Set(test.header, test.value)
-		response, err := pkitest.NewHTTPClient(t, c.pki.Issue(pki.RoleAdmin, test.caller), pki.RoleScheduler, leader.name).Do(request)
+		response, err := pkitest.NewHTTPClient(t, c.pki.Issue(pki.RoleAdmin, test.caller), pki.RoleScheduler, leader.name).
+			Do(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		assert.Equal(t, test.expectedStatus, response.StatusCode, name)

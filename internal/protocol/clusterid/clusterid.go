@@ -50,7 +50,10 @@ func GetCopyID(clusterID string) string {
 // ValidateCopyID accepts "" and each result of GetCopyID.
 func ValidateCopyID(copyID string) error {
 	if GetCopyID(copyID) != copyID {
-		return fmt.Errorf("invalid copy ID %.100q: expected the cluster ID of a copy, which `chunksched status` shows", copyID)
+		return fmt.Errorf(
+			"invalid copy ID %.100q: expected the cluster ID of a copy, which `chunksched status` shows",
+			copyID,
+		)
 	}
 	return nil
 }

@@ -70,7 +70,13 @@ func (h *History) StartLineage(id, minGeneration uint64, seen []Position) {
 		superseded = append(superseded, h.GetLineageID())
 	}
 	for _, position := range seen {
-		superseded, minGeneration = append(superseded, position.LineageID), max(minGeneration, GetGeneration(position.Number)+1)
+		superseded, minGeneration = append(
+			superseded,
+			position.LineageID,
+		), max(
+			minGeneration,
+			GetGeneration(position.Number)+1,
+		)
 	}
 	slices.Sort(superseded)
 	h.SupersededLineageIDs = slices.Compact(superseded)
@@ -79,7 +85,13 @@ func (h *History) StartLineage(id, minGeneration uint64, seen []Position) {
 
 func (h *History) appendSeal(id, lineageID, minGeneration uint64) {
 	h.AppendRecord(binary.BigEndian.AppendUint64(nil, id))
-	seal := Seal{ID: id, LineageID: lineageID, Sequence: h.Sequence, PreviousGeneration: h.Generation, Generation: max(h.Generation+1, minGeneration)}
+	seal := Seal{
+		ID:                 id,
+		LineageID:          lineageID,
+		Sequence:           h.Sequence,
+		PreviousGeneration: h.Generation,
+		Generation:         max(h.Generation+1, minGeneration),
+	}
 	h.Seals, h.Generation = append(h.Seals, seal), seal.Generation
 }
 
@@ -104,7 +116,10 @@ func (h *History) GetPosition(sequence, number uint64) Position {
 
 // findSeal returns the last seal up to sequence, or the zero value.
 func (h *History) findSeal(sequence uint64) Seal {
-	if count := sort.Search(len(h.Seals), func(index int) bool { return h.Seals[index].Sequence > sequence }); count > 0 {
+	if count := sort.Search(
+		len(h.Seals),
+		func(index int) bool { return h.Seals[index].Sequence > sequence },
+	); count > 0 {
 		return h.Seals[count-1]
 	}
 	return Seal{}
@@ -119,7 +134,8 @@ func (h *History) findHash(sequence uint64) (hash uint64, isRetained bool) {
 
 func (h *History) containsRecord(position Position) bool {
 	hash, isRetained := h.findHash(position.Sequence)
-	return position.Sequence <= h.Sequence && h.findSeal(position.Sequence).ID == position.SealID && (!isRetained || hash == position.Hash)
+	return position.Sequence <= h.Sequence && h.findSeal(position.Sequence).ID == position.SealID &&
+		(!isRetained || hash == position.Hash)
 }
 
 func (h *History) isSuperseded(position Position) bool {

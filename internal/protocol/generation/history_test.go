@@ -88,7 +88,12 @@ func TestOnlySkippedGenerationsAreNoBase(t *testing.T) {
 	history.AppendSeal(2, 0)
 	history.StartLineage(3, 20, nil)
 	for generation := range uint64(22) {
-		assert.Equal(t, generation > 12 && generation < 20, history.IsSkipped(GetFirstNumber(generation)+MaxStep), generation)
+		assert.Equal(
+			t,
+			generation > 12 && generation < 20,
+			history.IsSkipped(GetFirstNumber(generation)+MaxStep),
+			generation,
+		)
 	}
 }
 
@@ -114,7 +119,15 @@ func TestPositionIsCoveredExactlyIfItIsAPrefix(t *testing.T) {
 			next := rapid.SampledFrom(branches).Draw(t, "parent")
 			record := rapid.SampledFrom([]string{"a", "b", "seal"}).Draw(t, "record")
 			if record == "seal" {
-				next.history, next.seals, record = sealHistory(next.history, index+2), append(slices.Clip(next.seals), index), fmt.Sprint(index)
+				next.history, next.seals, record = sealHistory(
+					next.history,
+					index+2,
+				), append(
+					slices.Clip(next.seals),
+					index,
+				), fmt.Sprint(
+					index,
+				)
 			} else {
 				next.history = extendHistory(next.history, record)
 			}
@@ -125,9 +138,11 @@ func TestPositionIsCoveredExactlyIfItIsAPrefix(t *testing.T) {
 		trimmed := own.history.Clone()
 		trimmed.TrimHashes(rapid.IntRange(0, 3).Draw(t, "hashCount"))
 		for _, other := range branches {
-			isPrefix := len(other.records) <= len(own.records) && slices.Equal(other.records, own.records[:len(other.records)])
+			isPrefix := len(other.records) <= len(own.records) &&
+				slices.Equal(other.records, own.records[:len(other.records)])
 			require.Equal(t, isPrefix, own.history.CoversPosition(getHead(other.history), MaxNumber))
-			hasForeignSeal := len(other.seals) > len(own.seals) || !slices.Equal(other.seals, own.seals[:len(other.seals)])
+			hasForeignSeal := len(other.seals) > len(own.seals) ||
+				!slices.Equal(other.seals, own.seals[:len(other.seals)])
 			if isPrefix || hasForeignSeal {
 				require.Equal(t, isPrefix, trimmed.CoversPosition(getHead(other.history), MaxNumber))
 			}

@@ -39,13 +39,17 @@ func (h *History) Resolve(position Position, number uint64, archived *History) A
 // CoversVote reports whether a member of the committee may vote for this history. Its position
 // can be that of an unarchived record, which a later seal has discarded without any loss.
 func (h *History) CoversVote(position Position) bool {
-	isOfEarlierSeal := slices.ContainsFunc(h.Seals[:len(h.Seals)-1], func(seal Seal) bool { return seal.ID == position.SealID })
+	isOfEarlierSeal := slices.ContainsFunc(
+		h.Seals[:len(h.Seals)-1],
+		func(seal Seal) bool { return seal.ID == position.SealID },
+	)
 	return isOfEarlierSeal || h.isSuperseded(position) || h.containsRecord(position)
 }
 
 // RecoveryEvidence is what a recovery knows of the histories that may have followed its archive.
 type RecoveryEvidence struct {
-	// RosterSize counts the workers of the archived roster, and SealedCount those of them that have stored the seal's position.
+	// RosterSize counts the workers of the archived roster, and SealedCount those of them that have stored the seal's
+	// position.
 	RosterSize, SealedCount int
 	// HasDiskPosition means that the history covers the position in a scheduler's data directory. That in
 	// its credentials can only stop a recovery, because credentials are copied long before they are used.

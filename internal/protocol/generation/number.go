@@ -48,7 +48,11 @@ func GetFirstNumber(generation uint64) uint64 { return generation << StepBits }
 // ComputeNextStep returns the number of a commit that publishes no generation. It fails after MaxStep.
 func ComputeNextStep(number uint64) (uint64, error) {
 	if number&MaxStep == MaxStep {
-		return 0, fmt.Errorf("generation %d has used all %d steps, and the next one needs the archive", GetGeneration(number), MaxStep)
+		return 0, fmt.Errorf(
+			"generation %d has used all %d steps, and the next one needs the archive",
+			GetGeneration(number),
+			MaxStep,
+		)
 	}
 	return number + 1, nil
 }
@@ -77,7 +81,11 @@ type Anchor struct {
 func NewAnchor(lastNumber uint64, now time.Time) (Anchor, error) {
 	anchor := Anchor{Generation: GetGeneration(lastNumber) + 1, Time: now}
 	if _, err := anchor.ComputeGenerationAfterLoss(0, now.Add(minLifetime)); err != nil {
-		return Anchor{}, fmt.Errorf("snapshot number %d leaves fewer generations than ten years need: %w", lastNumber, ErrExhausted)
+		return Anchor{}, fmt.Errorf(
+			"snapshot number %d leaves fewer generations than ten years need: %w",
+			lastNumber,
+			ErrExhausted,
+		)
 	}
 	return anchor, nil
 }

@@ -73,7 +73,10 @@ func TestLineageStartsAboveEveryLostHistory(t *testing.T) {
 		drawClockError := func(label string) time.Duration {
 			return time.Duration(rapid.Int64Range(int64(-day), int64(day)).Draw(t, label))
 		}
-		anchor, err := NewAnchor(rapid.Uint64Range(0, 100<<40).Draw(t, "lastNumber"), startTime.Add(drawClockError("anchorError")))
+		anchor, err := NewAnchor(
+			rapid.Uint64Range(0, 100<<40).Draw(t, "lastNumber"),
+			startTime.Add(drawClockError("anchorError")),
+		)
 		require.NoError(t, err)
 		// The clock may differ from that of the anchor, but is not set back between two losses.
 		now, sealGeneration := startTime.Add(drawClockError("laterError")), anchor.Generation
@@ -93,7 +96,13 @@ func TestLineageStartsAboveEveryLostHistory(t *testing.T) {
 }
 
 func TestKnownNumberOutweighsAClockThatWasSetBack(t *testing.T) {
-	next, err := Anchor{Generation: 1, Time: startTime}.ComputeGenerationAfterLoss(GetFirstNumber(500)+3, startTime.Add(-10*day))
+	next, err := Anchor{
+		Generation: 1,
+		Time:       startTime,
+	}.ComputeGenerationAfterLoss(
+		GetFirstNumber(500)+3,
+		startTime.Add(-10*day),
+	)
 	require.NoError(t, err)
 	assert.EqualValues(t, 501, next)
 }

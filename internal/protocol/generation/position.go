@@ -26,7 +26,8 @@ const (
 // ErrNotAuthentic means that no scheduler with this key and copy ID has issued a position.
 var ErrNotAuthentic = errors.New("the position is not authentic")
 
-// Encode returns a version byte, the fields in big-endian order, and an HMAC-SHA-256 of those and copyID. key derives from the CA.
+// Encode returns a version byte, the fields in big-endian order, and an HMAC-SHA-256 of those and copyID. key derives
+// from the CA.
 func (p Position) Encode(key []byte, copyID string) []byte {
 	encoded, _ := binary.Append([]byte{positionVersion}, binary.BigEndian, p) // Position has a fixed size.
 	return append(encoded, computeMAC(key, copyID, encoded)...)
@@ -36,7 +37,13 @@ func (p Position) Encode(key []byte, copyID string) []byte {
 func DecodePosition(encoded, key []byte, copyID string) (position Position, err error) {
 	length := 1 + binary.Size(position)
 	if len(encoded) != length+macLength || encoded[0] != positionVersion {
-		return Position{}, fmt.Errorf("%w: expected %d bytes of version %d, and got %d", ErrNotAuthentic, length+macLength, positionVersion, len(encoded))
+		return Position{}, fmt.Errorf(
+			"%w: expected %d bytes of version %d, and got %d",
+			ErrNotAuthentic,
+			length+macLength,
+			positionVersion,
+			len(encoded),
+		)
 	}
 	if !hmac.Equal(encoded[length:], computeMAC(key, copyID, encoded[:length])) {
 		return Position{}, ErrNotAuthentic

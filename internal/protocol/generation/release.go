@@ -9,15 +9,16 @@ import "slices"
 //  3. A second commit checks the floors, and publishes it (Queue.SelectPublication).
 //  4. The archive and the committee get that commit too, which releases it to gateways and clients (Progress.IsReleased).
 //
-// Steps 3 and 4 cannot be omitted: a leader that has failed over or was rewound must know whether it may still withdraw.
+// Steps 3 and 4 cannot be omitted: a leader that has failed over or was rewound must know whether it may still
+// withdraw.
 
 // Reservation is a generation that is not yet published.
 type Reservation struct {
 	Generation uint64
 	// Sequence is that of the last record of its commit.
 	Sequence uint64
-	// Decided and Withdrawn are change IDs. A withdrawal undoes a decision of an earlier generation, and does not alter it.
-	// A withdrawn change is not decided again before the withdrawal is published.
+	// Decided and Withdrawn are change IDs. A withdrawal undoes a decision of an earlier generation, and does not alter
+	// it. A withdrawn change is not decided again before the withdrawal is published.
 	Decided, Withdrawn []uint64
 }
 
@@ -36,7 +37,8 @@ func (p Progress) IsReleased(sequence uint64, hasTimedOut bool) bool {
 	return p.Contains(sequence) || hasTimedOut
 }
 
-// ListDecisions returns the changes that the publication of the whole queue makes visible, in the order of their decisions.
+// ListDecisions returns the changes that the publication of the whole queue makes visible, in the order of their
+// decisions.
 func (q Queue) ListDecisions() (changeIDs []uint64) {
 	isWithdrawn := map[uint64]bool{}
 	for _, reservation := range q {
@@ -54,9 +56,9 @@ func (q Queue) ListDecisions() (changeIDs []uint64) {
 	return changeIDs
 }
 
-// ListWithdrawals returns the decisions that have lost a floor, and so block all later generations. The leader may commit
-// their withdrawal once a majority of the committee has reported since, or has no lease. A rewound
-// leader then has the position of any publication that the archive has missed, and recovers instead.
+// ListWithdrawals returns the decisions that have lost a floor, and so block all later generations. The leader may
+// commit their withdrawal once a majority of the committee has reported since, or has no lease. A rewound leader then
+// has the position of any publication that the archive has missed, and recovers instead.
 func (q Queue) ListWithdrawals(hasFloor func(changeID uint64) bool) []uint64 {
 	return slices.DeleteFunc(q.ListDecisions(), hasFloor)
 }

@@ -14,7 +14,11 @@ func lacksFloor(changeIDs ...uint64) func(uint64) bool {
 }
 
 func TestWithdrawalIsPublishedWithItsDecision(t *testing.T) {
-	queue := Queue{{Generation: 1, Sequence: 10, Decided: []uint64{1}}, {Generation: 2, Sequence: 20, Decided: []uint64{2, 3}}, {Generation: 3, Sequence: 30, Decided: []uint64{4}}}
+	queue := Queue{
+		{Generation: 1, Sequence: 10, Decided: []uint64{1}},
+		{Generation: 2, Sequence: 20, Decided: []uint64{2, 3}},
+		{Generation: 3, Sequence: 30, Decided: []uint64{4}},
+	}
 	assert.Empty(t, queue.SelectPublication(Progress{Archived: 30, Witnessed: 9}, lacksFloor()))
 	assert.Len(t, queue.SelectPublication(Progress{Archived: 29, Witnessed: 30}, lacksFloor()), 2)
 	assert.Len(t, queue.SelectPublication(Progress{30, 30}, lacksFloor(2)), 1)
@@ -22,7 +26,12 @@ func TestWithdrawalIsPublishedWithItsDecision(t *testing.T) {
 
 	queue = append(queue, Reservation{Generation: 4, Sequence: 40, Withdrawn: []uint64{2}})
 	assert.Empty(t, queue.ListWithdrawals(lacksFloor(2)))
-	assert.Len(t, queue.SelectPublication(Progress{39, 40}, lacksFloor()), 1, "a floor that returns cancels no withdrawal")
+	assert.Len(
+		t,
+		queue.SelectPublication(Progress{39, 40}, lacksFloor()),
+		1,
+		"a floor that returns cancels no withdrawal",
+	)
 	assert.Equal(t, []uint64{1, 3, 4}, queue.SelectPublication(Progress{40, 40}, lacksFloor(2)).ListDecisions())
 }
 
@@ -53,7 +62,12 @@ func TestPublicationIsTheLongestSafePrefix(t *testing.T) {
 				}
 			}
 			for index := range rapid.Uint64Range(0, 2).Draw(t, "decisionCount") {
-				if reservation.Decided = append(reservation.Decided, 10*sequence+index); rapid.IntRange(0, 5).Draw(t, "losesFloor") == 0 {
+				if reservation.Decided = append(
+					reservation.Decided,
+					10*sequence+index,
+				); rapid.IntRange(0, 5).
+					Draw(t, "losesFloor") ==
+					0 {
 					belowFloor = append(belowFloor, 10*sequence+index)
 				}
 			}

@@ -29,8 +29,12 @@ func (s *apiService) DeclareCopy(ctx context.Context, _ *pb.RecoveryRequest) (*p
 		if copyID := clusterid.GetCopyID(clusterID); copyID != "" {
 			advice = "they are a copy already, whose clients need 'copy_id: " + copyID + "' in client.yaml"
 		}
-		return nil, catalog.Errorf(catalog.Conflict,
-			"--as-copy needs schedulers that are waiting for a recovery, and these have a leader, with the cluster ID %q: %s", clusterID, advice)
+		return nil, catalog.Errorf(
+			catalog.Conflict,
+			"--as-copy needs schedulers that are waiting for a recovery, and these have a leader, with the cluster ID %q: %s",
+			clusterID,
+			advice,
+		)
 	}
 	copyID, err := s.recovery.AuthorizeRecovery(ctx, apicall.GetCaller(ctx), true)
 	if err != nil {
@@ -44,7 +48,13 @@ func (s *apiService) WaiveWorkerMajority(ctx context.Context, _ *pb.RecoveryRequ
 		wasNeeded, err := view.Core.WaiveWorkerMajority(view.Now)
 		response := &pb.RecoveryResponse{WasNeeded: wasNeeded, AcceptsLoss: view.Core.IsLossAccepted()}
 		if wasNeeded {
-			s.process.Logger.Warn("an administrator has waived the majority of the workers", "caller", apicall.GetCaller(ctx).Name, "accepts_loss", response.AcceptsLoss)
+			s.process.Logger.Warn(
+				"an administrator has waived the majority of the workers",
+				"caller",
+				apicall.GetCaller(ctx).Name,
+				"accepts_loss",
+				response.AcceptsLoss,
+			)
 		}
 		return response, err
 	})

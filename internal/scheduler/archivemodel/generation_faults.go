@@ -10,13 +10,23 @@ func (m *generationModel) visitFaults(current *generationState, step generationS
 		})
 	}
 	leader, hasImage := current.leaders[0], current.leaderImage.log != 0
-	addFault("the first change loses its floor for good", floorLoss, m.logs[leader.log].decided&1 != 0, func(s *generationState) { s.belowFloor = 1 })
+	addFault(
+		"the first change loses its floor for good",
+		floorLoss,
+		m.logs[leader.log].decided&1 != 0,
+		func(s *generationState) { s.belowFloor = 1 },
+	)
 	addFault("another scheduler takes over", failover, leader.released != 0, func(s *generationState) {
 		log := m.logs[leader.log]
 		sealSequence := uint8(log.history.Seals[len(log.history.Seals)-1].Sequence)
 		// Each commit names the archived sequence, so a publication implies that of its generation.
 		archived := max(sealSequence, min(leader.archived, max(log.publishedSequence, 1)-1))
-		s.leaders[0] = generationLeader{log: leader.log, archived: archived, witnessed: sealSequence, released: min(leader.released, log.published)}
+		s.leaders[0] = generationLeader{
+			log:       leader.log,
+			archived:  archived,
+			witnessed: sealSequence,
+			released:  min(leader.released, log.published),
+		}
 	})
 	for index := range current.workers {
 		step("a worker's lease expires", m.permits(leaseExpiry), func(s *generationState) { s.workers[index].vote = 0 })
@@ -28,7 +38,12 @@ func (m *generationModel) visitFaults(current *generationState, step generationS
 			s.storeImage = s.store
 		}
 	})
-	addFault("the schedulers are rewound", rewind, hasImage, func(s *generationState) { s.leaders[0], s.leaderImage = s.leaderImage, generationLeader{} })
+	addFault(
+		"the schedulers are rewound",
+		rewind,
+		hasImage,
+		func(s *generationState) { s.leaders[0], s.leaderImage = s.leaderImage, generationLeader{} },
+	)
 	addFault("the schedulers are rewound together with the archive", storeRewind, hasImage, func(s *generationState) {
 		s.leaders[0], s.leaderImage, s.store, s.storeImage = s.leaderImage, generationLeader{}, s.storeImage, 0
 	})
@@ -36,19 +51,33 @@ func (m *generationModel) visitFaults(current *generationState, step generationS
 	awaitsLoss := m.faults&^current.pastFaults&(rollback|restore) != 0
 	step("the archive is copied", awaitsLoss, func(s *generationState) { s.storeImage = s.store })
 	isInformed := m.permits(uninformedRoster) || m.isRosterInformed(current)
-	addFault("the archive is rolled back, and the schedulers lose their disks", rollback, current.storeImage != 0 && isInformed, func(s *generationState) {
-		// The administrator's acceptance is lost with its seal.
-		s.store, s.storeImage, s.leaders, s.acceptedLineages = s.storeImage, 0, [2]generationLeader{}, 0
-	})
+	addFault(
+		"the archive is rolled back, and the schedulers lose their disks",
+		rollback,
+		current.storeImage != 0 && isInformed,
+		func(s *generationState) {
+			// The administrator's acceptance is lost with its seal.
+			s.store, s.storeImage, s.leaders, s.acceptedLineages = s.storeImage, 0, [2]generationLeader{}, 0
+		},
+	)
 	canSeal := current.sealCount <= m.recoveryCount
-	addFault("the copy fills empty schedulers, as a backup", restore, current.storeImage != 0 && canSeal, func(s *generationState) {
-		s.store, s.lostPosition, s.acceptedLineages = s.storeImage, position{}, 0
-		if s.pastFaults&rollback != 0 || !m.permits(rollback) {
-			s.storeImage = 0
-		}
-		m.acceptLoss(s, 0)
-	})
-	step("an administrator accepts the loss", canSeal && current.lostPosition != position{}, func(s *generationState) { m.acceptLoss(s, m.logs[s.store].roster) })
+	addFault(
+		"the copy fills empty schedulers, as a backup",
+		restore,
+		current.storeImage != 0 && canSeal,
+		func(s *generationState) {
+			s.store, s.lostPosition, s.acceptedLineages = s.storeImage, position{}, 0
+			if s.pastFaults&rollback != 0 || !m.permits(rollback) {
+				s.storeImage = 0
+			}
+			m.acceptLoss(s, 0)
+		},
+	)
+	step(
+		"an administrator accepts the loss",
+		canSeal && current.lostPosition != position{},
+		func(s *generationState) { m.acceptLoss(s, m.logs[s.store].roster) },
+	)
 	step("a recovery seals the archive", canSeal, func(s *generationState) {
 		if s.leaders[1] = leader; !m.permits(formerLeaderSurvives) {
 			s.leaders[1] = generationLeader{}
@@ -57,7 +86,8 @@ func (m *generationModel) visitFaults(current *generationState, step generationS
 	})
 }
 
-// isRosterInformed reports whether each majority of the copied archive's roster has a worker that knows the last shown snapshot.
+// isRosterInformed reports whether each majority of the copied archive's roster has a worker that knows the last shown
+// snapshot.
 func (m *generationModel) isRosterInformed(s *generationState) bool {
 	var informed workerSet
 	for index, worker := range s.workers {

@@ -36,7 +36,11 @@ func (m *generationModel) visitLeaderSteps(current *generationState, index int, 
 
 func (v *leaderView) step(action string, isEnabled bool, change func(*generationState, *generationLeader)) {
 	if isEnabled {
-		v.visit([...]string{"the leader ", "the former leader "}[v.index]+action, true, func(s *generationState) { change(s, &s.leaders[v.index]) })
+		v.visit(
+			[...]string{"the leader ", "the former leader "}[v.index]+action,
+			true,
+			func(s *generationState) { change(s, &s.leaders[v.index]) },
+		)
 	}
 }
 
@@ -59,18 +63,33 @@ func (v *leaderView) continuesStore() bool {
 
 func (v *leaderView) visitArchiveSteps() {
 	head := v.logs[v.state.store].getSequence()
-	v.step("stops at the archive's head", !v.continuesStore(), func(_ *generationState, leader *generationLeader) { *leader = generationLeader{} })
-	v.step("writes a segment", v.continuesStore() && head < v.records.getSequence(), func(s *generationState, _ *generationLeader) {
-		s.store = v.records.prefixes[head+1]
-	})
-	v.step("reads the head", v.continuesStore(), func(_ *generationState, leader *generationLeader) { leader.archived = head })
+	v.step(
+		"stops at the archive's head",
+		!v.continuesStore(),
+		func(_ *generationState, leader *generationLeader) { *leader = generationLeader{} },
+	)
+	v.step(
+		"writes a segment",
+		v.continuesStore() && head < v.records.getSequence(),
+		func(s *generationState, _ *generationLeader) {
+			s.store = v.records.prefixes[head+1]
+		},
+	)
+	v.step(
+		"reads the head",
+		v.continuesStore(),
+		func(_ *generationState, leader *generationLeader) { leader.archived = head },
+	)
 }
 
 // getGeneration returns that of the leader's snapshot number.
 func (v *leaderView) getGeneration() uint8 { return max(v.records.published, v.released) }
 
 func (v *leaderView) coversPosition(stored position) bool {
-	return v.records.history.CoversPosition(v.decodePosition(stored), generation.GetFirstNumber(uint64(v.getGeneration())))
+	return v.records.history.CoversPosition(
+		v.decodePosition(stored),
+		generation.GetFirstNumber(uint64(v.getGeneration())),
+	)
 }
 
 func (v *leaderView) coversVote(vote logID) bool {
@@ -89,7 +108,8 @@ func (v *leaderView) selectWorkers(isSelected func(generationWorker) bool) (work
 
 // hasQuorum also counts the previous roster, until the archive and both committees have its successor.
 func (v *leaderView) hasQuorum(isQuorumOf func(workerSet) bool) bool {
-	isDurable := v.getProgress(v.generationLeader).Contains(uint64(v.records.rosterSequence)) || v.omission == omitPreviousRoster
+	isDurable := v.getProgress(v.generationLeader).Contains(uint64(v.records.rosterSequence)) ||
+		v.omission == omitPreviousRoster
 	return isQuorumOf(v.records.roster) && (isDurable || isQuorumOf(v.records.previousRoster))
 }
 
@@ -110,11 +130,14 @@ func (v *leaderView) isProven() bool {
 	if v.released < v.records.published {
 		return false
 	}
-	isHeadPublished := v.getQueue().IsHeadPublished(uint64(v.logs[v.state.store].getSequence())) || v.omission == omitPublishedHead
+	isHeadPublished := v.getQueue().IsHeadPublished(uint64(v.logs[v.state.store].getSequence())) ||
+		v.omission == omitPublishedHead
 	if v.continuesStore() && isHeadPublished || v.omission == omitVotes {
 		return true
 	}
-	voters := v.selectWorkers(func(worker generationWorker) bool { return worker.vote != 0 && v.coversVote(worker.vote) })
+	voters := v.selectWorkers(
+		func(worker generationWorker) bool { return worker.vote != 0 && v.coversVote(worker.vote) },
+	)
 	return v.hasQuorum(voters.isHalfOf)
 }
 
@@ -122,16 +145,25 @@ func (v *leaderView) visitWorkerSteps() {
 	isProven := v.isProven()
 	for index, worker := range v.state.workers {
 		if !v.coversPosition(worker.stored) {
-			v.step("stops at a worker's position", true, func(s *generationState, _ *generationLeader) { v.resolvePosition(s, worker.stored) })
+			v.step(
+				"stops at a worker's position",
+				true,
+				func(s *generationState, _ *generationLeader) { v.resolvePosition(s, worker.stored) },
+			)
 			continue
 		}
 		isForeignLease := v.index == 0 && worker.vote != 0 && !v.coversVote(worker.vote)
-		v.step("waits for the end of another history's lease", isForeignLease, func(s *generationState, _ *generationLeader) { s.workers[index].vote = 0 })
+		v.step(
+			"waits for the end of another history's lease",
+			isForeignLease,
+			func(s *generationState, _ *generationLeader) { s.workers[index].vote = 0 },
+		)
 		v.step("sends a worker its position", true, func(s *generationState, _ *generationLeader) {
 			v.reportViolation(s, !v.isAccepted(v.log, worker.stored), lostHistoryUnnoticed)
 			next := &s.workers[index]
 			// A new leader may know of fewer archived records than the worker.
-			if archived := v.records.prefixes[v.archived]; archived == worker.stored.log || !v.hasPrefix(worker.stored.log, archived) {
+			if archived := v.records.prefixes[v.archived]; archived == worker.stored.log ||
+				!v.hasPrefix(worker.stored.log, archived) {
 				next.stored = position{archived, v.getGeneration()}
 			}
 			if worker.vote == 0 && isProven || worker.vote != 0 && v.coversVote(worker.vote) {
@@ -140,9 +172,14 @@ func (v *leaderView) visitWorkerSteps() {
 		})
 	}
 	confirmed := v.selectWorkers(func(worker generationWorker) bool {
-		return worker.vote == v.log || worker.vote == 0 && worker.stored == position{v.records.prefixes[v.archived], v.getGeneration()}
+		return worker.vote == v.log ||
+			worker.vote == 0 && worker.stored == position{v.records.prefixes[v.archived], v.getGeneration()}
 	})
-	v.step("counts the committee", v.hasMajority(confirmed), func(_ *generationState, leader *generationLeader) { leader.witnessed = v.records.getSequence() })
+	v.step(
+		"counts the committee",
+		v.hasMajority(confirmed),
+		func(_ *generationState, leader *generationLeader) { leader.witnessed = v.records.getSequence() },
+	)
 }
 
 func (v *leaderView) resolvePosition(s *generationState, stored position) {
@@ -151,7 +188,11 @@ func (v *leaderView) resolvePosition(s *generationState, stored position) {
 		archived = &v.logs[v.records.prefixes[1]].history
 	}
 	s.leaders[v.index] = generationLeader{}
-	if v.records.history.Resolve(v.decodePosition(stored), generation.GetFirstNumber(uint64(v.getGeneration())), archived) == generation.AwaitAdministrator {
+	if v.records.history.Resolve(
+		v.decodePosition(stored),
+		generation.GetFirstNumber(uint64(v.getGeneration())),
+		archived,
+	) == generation.AwaitAdministrator {
 		isAccepted := s.acceptedLineages>>v.logs[stored.log].history.GetLineageID()&1 != 0
 		v.reportViolation(s, s.pastFaults&(rollback|restore|storeRewind) == 0 || isAccepted, falseLoss)
 		s.lostPosition = stored
@@ -161,8 +202,12 @@ func (v *leaderView) resolvePosition(s *generationState, stored position) {
 func (v *leaderView) visitRecoveryEnd() {
 	sealed := v.selectWorkers(func(worker generationWorker) bool { return v.hasPrefix(worker.stored.log, v.log) })
 	evidence := generation.RecoveryEvidence{
-		RosterSize: bits.OnesCount8(uint8(v.records.roster)), SealedCount: bits.OnesCount8(uint8(sealed & v.records.roster)),
-		HasDiskPosition: v.omission == omitEmptyRosterRule, IsWaived: v.isWaived || v.omission == omitRecoveryMajority,
+		RosterSize: bits.OnesCount8(
+			uint8(v.records.roster),
+		),
+		SealedCount:     bits.OnesCount8(uint8(sealed & v.records.roster)),
+		HasDiskPosition: v.omission == omitEmptyRosterRule,
+		IsWaived:        v.isWaived || v.omission == omitRecoveryMajority,
 	}
 	v.step("ends its recovery", evidence.PermitsPublication(), func(s *generationState, leader *generationLeader) {
 		leader.isWaived = false
@@ -178,29 +223,62 @@ func (v *leaderView) visitCommits() {
 	// The changes are interchangeable, so a commit decides the first undecided one, or all.
 	undecided := v.changes &^ v.records.decided &^ v.state.belowFloor
 	sharesGeneration := v.omission == omitClosedGeneration && len(v.getQueue()) > 0
-	v.commitRecord("decides a change", undecided != 0, record{kind: decisionRecord, changes: undecided & -undecided, sharesGeneration: sharesGeneration})
-	v.commitRecord("decides two changes in one generation", undecided&(undecided-1) != 0, record{kind: decisionRecord, changes: undecided})
+	v.commitRecord(
+		"decides a change",
+		undecided != 0,
+		record{kind: decisionRecord, changes: undecided & -undecided, sharesGeneration: sharesGeneration},
+	)
+	v.commitRecord(
+		"decides two changes in one generation",
+		undecided&(undecided-1) != 0,
+		record{kind: decisionRecord, changes: undecided},
+	)
 	if v.omission == omitChainHash || v.permits(storeRewind) {
-		v.commitRecord("decides the other change", undecided&(undecided-1) != 0, record{kind: decisionRecord, changes: undecided & (undecided - 1)})
+		v.commitRecord(
+			"decides the other change",
+			undecided&(undecided-1) != 0,
+			record{kind: decisionRecord, changes: undecided & (undecided - 1)},
+		)
 	}
 
 	var withdrawn changeSet
 	for _, id := range v.getQueue().ListWithdrawals(v.hasFloor) {
 		withdrawn |= changeSet(id)
 	}
-	isOmitted := v.omission == omitWithdrawal || v.omission == omitPublicationAndFloor || v.omission == omitPublicationAndWithdrawal
+	isOmitted := v.omission == omitWithdrawal || v.omission == omitPublicationAndFloor ||
+		v.omission == omitPublicationAndWithdrawal
 	if withdrawn != 0 && !isOmitted {
-		hasReports := v.hasMajority(v.selectWorkers(func(generationWorker) bool { return true })) || v.omission == omitWithdrawalQuorum
-		v.commitRecord("withdraws a decision", hasReports, record{kind: withdrawalRecord, changes: withdrawn, sharesGeneration: v.omission == omitWithdrawalGeneration})
+		hasReports := v.hasMajority(v.selectWorkers(func(generationWorker) bool { return true })) ||
+			v.omission == omitWithdrawalQuorum
+		v.commitRecord(
+			"withdraws a decision",
+			hasReports,
+			record{
+				kind:             withdrawalRecord,
+				changes:          withdrawn,
+				sharesGeneration: v.omission == omitWithdrawalGeneration,
+			},
+		)
 	}
 
 	isRosterDurable := v.getProgress(v.generationLeader).Contains(uint64(v.records.rosterSequence))
-	v.commitRecord("replaces its roster", v.permits(rosterChange) && v.records.roster == 0b001 && isRosterDurable, record{kind: rosterRecord, roster: 0b110})
+	v.commitRecord(
+		"replaces its roster",
+		v.permits(rosterChange) && v.records.roster == 0b001 && isRosterDurable,
+		record{kind: rosterRecord, roster: 0b110},
+	)
 	v.commitRecord("commits its first roster", v.records.roster == 0, record{kind: rosterRecord, roster: 0b111})
 	if v.permits(collection) && v.state.pastFaults&collection == 0 && v.archived == v.records.getSequence() {
-		v.step("writes a checkpoint, and collects the segments", true, func(s *generationState, leader *generationLeader) {
-			leader.log, s.pastFaults = v.appendRecord(leader.log, record{kind: checkpointRecord}), s.pastFaults|collection
-		})
+		v.step(
+			"writes a checkpoint, and collects the segments",
+			true,
+			func(s *generationState, leader *generationLeader) {
+				leader.log, s.pastFaults = v.appendRecord(
+					leader.log,
+					record{kind: checkpointRecord},
+				), s.pastFaults|collection
+			},
+		)
 	}
 }
 
@@ -245,7 +323,11 @@ func (v *leaderView) visitRelease(progress generation.Progress) {
 		timeout |= committeeTimeout
 	}
 	action := [...]string{"releases its publication", "releases its publication after a timeout"}[min(timeout, 1)]
-	v.step(action, progress.IsReleased(sequence, timeout != 0 && timeout&^v.faults == 0), func(s *generationState, leader *generationLeader) {
-		v.showGeneration(s, leader, v.records.published)
-	})
+	v.step(
+		action,
+		progress.IsReleased(sequence, timeout != 0 && timeout&^v.faults == 0),
+		func(s *generationState, leader *generationLeader) {
+			v.showGeneration(s, leader, v.records.published)
+		},
+	)
 }

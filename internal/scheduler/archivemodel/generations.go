@@ -9,14 +9,16 @@ import (
 
 // This file has the state and the invariants of generationModel, which executes package generation. It relies on the
 // other models: an append to the archive is atomic (segments), a leader knows whether a member may have a lease
-// (committee), and evidence has expired before it could mislead (fence). So it has no time, and checks proofs in each state.
+// (committee), and evidence has expired before it could mislead (fence). So it has no time, and checks proofs in each
+// state.
 
 const (
 	omitArchiveBeforePublication omission = iota + 100
 	omitFloorCheck
 	// omitPublicationCommit releases a generation from the leader's memory, and withdraws whatever it has not released.
 	omitPublicationCommit
-	// omitPublicationAndFloor and omitPublicationAndWithdrawal never withdraw instead. The first then ignores the floor.
+	// omitPublicationAndFloor and omitPublicationAndWithdrawal never withdraw instead. The first then ignores the
+	// floor.
 	omitPublicationAndFloor
 	omitPublicationAndWithdrawal
 	omitArchivedPublication
@@ -56,10 +58,12 @@ const (
 	floorLoss faultSet = 1 << iota
 	failover
 	rewind
-	// archiveTimeout releases a publication that only the committee has, and committeeTimeout one that only the archive has.
+	// archiveTimeout releases a publication that only the committee has, and committeeTimeout one that only the archive
+	// has.
 	archiveTimeout
 	committeeTimeout
-	// rollback puts back an earlier archive, and empties the schedulers' disks. storeRewind rewinds them with it instead.
+	// rollback puts back an earlier archive, and empties the schedulers' disks. storeRewind rewinds them with it
+	// instead.
 	rollback
 	storeRewind
 	// restore fills empty schedulers with the earlier archive, as a backup.
@@ -97,7 +101,8 @@ type generationState struct {
 	leaderImage generationLeader
 	workers     [workerCount]generationWorker
 	belowFloor  changeSet
-	// lostPosition has made a leader wait for an administrator. acceptedLineages has a bit for each whose loss was accepted.
+	// lostPosition has made a leader wait for an administrator. acceptedLineages has a bit for each whose loss was
+	// accepted.
 	lostPosition     position
 	acceptedLineages uint8
 	sealCount        uint8
@@ -105,7 +110,8 @@ type generationState struct {
 
 	// clockBound exceeds every generation so far, as generation.Anchor does.
 	clockBound uint8
-	// shownContents has isShown and the changes of each generation. newestShown is the highest since the last accepted loss.
+	// shownContents has isShown and the changes of each generation. newestShown is the highest since the last accepted
+	// loss.
 	shownContents [maxGeneration]changeSet
 	newestShown   position
 	// violationIndex is one above an index in generationModel.violations, or zero.
@@ -198,7 +204,11 @@ func (m *generationModel) sortWorkers(s *generationState) {
 		workers = workers[1:]
 	}
 	slices.SortFunc(workers, func(a, b generationWorker) int {
-		return cmp.Or(cmp.Compare(a.vote, b.vote), cmp.Compare(a.stored.log, b.stored.log), cmp.Compare(a.stored.generation, b.stored.generation))
+		return cmp.Or(
+			cmp.Compare(a.vote, b.vote),
+			cmp.Compare(a.stored.log, b.stored.log),
+			cmp.Compare(a.stored.generation, b.stored.generation),
+		)
 	})
 }
 
@@ -206,8 +216,16 @@ func (m *generationModel) sortWorkers(s *generationState) {
 func (m *generationModel) showGeneration(s *generationState, leader *generationLeader, shown uint8) {
 	log := m.logs[leader.log]
 	contents, newestContents := log.contents[shown], m.getNewestContents(s)
-	m.reportViolation(s, s.shownContents[shown] != 0 && s.shownContents[shown] != contents|isShown, generationHasTwoContents)
-	m.reportViolation(s, s.pastFaults&(rollback|restore|storeRewind) == 0 && m.logs[s.store].history.Generation < uint64(shown), unarchivedChangeShown)
+	m.reportViolation(
+		s,
+		s.shownContents[shown] != 0 && s.shownContents[shown] != contents|isShown,
+		generationHasTwoContents,
+	)
+	m.reportViolation(
+		s,
+		s.pastFaults&(rollback|restore|storeRewind) == 0 && m.logs[s.store].history.Generation < uint64(shown),
+		unarchivedChangeShown,
+	)
 	leader.released, s.shownContents[shown] = shown, cmp.Or(s.shownContents[shown], contents|isShown)
 	if shown > s.newestShown.generation {
 		m.reportViolation(s, newestContents&^contents != 0, shownChangeUndone)

@@ -55,7 +55,9 @@ type List struct {
 func New(config Config) *List {
 	list, stored := &List{config: config}, config.Stored
 	list.SetCopyID(config.CopyID)
-	if isNewlyNamed := stored.IsDefault && !config.IsDefault; AreEqual(stored.Configured, config.Addresses) && stored.CopyID == config.CopyID && !isNewlyNamed {
+	if isNewlyNamed := stored.IsDefault &&
+		!config.IsDefault; AreEqual(stored.Configured, config.Addresses) && stored.CopyID == config.CopyID &&
+		!isNewlyNamed {
 		if list.record.ClusterID = stored.ClusterID; len(stored.Learned) > 0 {
 			list.record.Learned = stored.Learned
 		}

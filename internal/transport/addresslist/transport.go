@@ -37,7 +37,12 @@ func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	response, err := t.RoundTripper.RoundTrip(request)
 	if err == nil && !t.IgnoresAnnouncements && t.List.GetCopyID() == record.CopyID {
-		logger, announced := slog.New(slog.DiscardHandler), strings.FieldsFunc(response.Header.Get(Header), func(character rune) bool { return character == ',' })
+		logger, announced := slog.New(
+			slog.DiscardHandler,
+		), strings.FieldsFunc(
+			response.Header.Get(Header),
+			func(character rune) bool { return character == ',' },
+		)
 		t.List.Learn(request.URL.Host, announced, logger)
 		t.List.learnClusterID(response.Header.Get(ClusterIDHeader), logger)
 	}

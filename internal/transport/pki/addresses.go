@@ -30,7 +30,12 @@ func (c *Credentials) SetSchedulers(addresses []string, copyID string) error {
 	if err := clusterid.ValidateCopyID(copyID); err != nil {
 		return err
 	}
-	c.schedulers = openAddressList(c.directory, c.schedulers.GetConfigured(), addresses, cmp.Or(copyID, c.schedulers.GetCopyID()))
+	c.schedulers = openAddressList(
+		c.directory,
+		c.schedulers.GetConfigured(),
+		addresses,
+		cmp.Or(copyID, c.schedulers.GetCopyID()),
+	)
 	return nil
 }
 
@@ -39,7 +44,11 @@ func (c *Credentials) SetSchedulers(addresses []string, copyID string) error {
 func openAddressList(directory string, defaultAddresses, namedAddresses []string, copyID string) *addresslist.List {
 	config := addresslist.Config{Addresses: defaultAddresses, CopyID: copyID, IsDefault: true}
 	if len(namedAddresses) > 0 {
-		config = addresslist.Config{Addresses: namedAddresses, CopyID: copyID, IsOverride: !addresslist.AreEqual(namedAddresses, defaultAddresses)}
+		config = addresslist.Config{
+			Addresses:  namedAddresses,
+			CopyID:     copyID,
+			IsOverride: !addresslist.AreEqual(namedAddresses, defaultAddresses),
+		}
 	}
 	if directory != "" {
 		path := filepath.Join(directory, addressFile)
