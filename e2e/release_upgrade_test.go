@@ -144,6 +144,7 @@ func openDirectoriesAndBackup(t *testing.T, commit, loss string) {
 	// Empty schedulers that a node has contacted refuse every backup, which would hide the check of the file.
 	signalNodes(syscall.SIGSTOP)
 	w.loseSchedulerDisksAndArchive(dev)
+	w.forgetClusterOfClient() // So do those whose caller has used another cluster.
 	assert.Contains(t, w.runFailingCommand("backup release.backup"), "is a backup of cluster")
 	signalNodes(syscall.SIGCONT)
 	w.runCommand("restore release.backup")

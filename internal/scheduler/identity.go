@@ -106,14 +106,16 @@ func (s *server) compareIdentity(
 			callerCopyID,
 		)
 	// A node's Hello shows which cluster is waiting for a restore.
-	case !strings.HasPrefix(request.URL.Path, "/"+api.SchedulerServiceName+"/") || slices.Contains(repairProcedures, request.URL.Path):
+	case !strings.HasPrefix(request.URL.Path, "/"+api.SchedulerServiceName+"/"),
+		slices.Contains(repairProcedures, request.URL.Path):
 		return false, nil
 	}
 	view := s.driver.Lock()
 	defer view.Unlock()
 	return false, cmp.Or(view.Core.CheckNotAwaitingRestore(view.Now), fmt.Errorf(
-		"the scheduler at %s has no chunks, and the caller has used cluster %.100q: correct --archive and empty the schedulers' data directories, or restore "+
-			"that cluster's backup; or, if this cluster is meant to be new, delete schedulers.json in the caller's credentials directory",
+		"the scheduler at %s has no chunks, and the caller has used cluster %.100q: "+
+			"correct --archive and empty the schedulers' data directories, or restore that cluster's backup; "+
+			"or, if this cluster is meant to be new, delete schedulers.json in the caller's credentials directory",
 		request.Host,
 		expectedID,
 	))

@@ -21,3 +21,5 @@
 - If a copy takes all three configured addresses, its administrator's files equal the source's, whose `schedulers.json` leads to the source. `TestCopiedCredentialsReachACopyAtAllFormerAddresses`.
 
 **Tests.** `TestClientDoesNotFollowACopyAtAFormerAddress`, `TestFallbackAddressAnswersBeforeItsSchedulerIsReady`, `TestTransportSendsNoRequestToAnotherClusterAtAFallbackAddress`, `TestNodeDialsAFallbackAddressOnlyForItsOwnCluster`.
+
+**Superseded.** [The copy ID](../cluster-identity.md) has replaced this fix.

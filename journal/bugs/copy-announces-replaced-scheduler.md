@@ -13,3 +13,5 @@
 **Open.** If the copy gives the replaced scheduler's own former address to the scheduler of that name, that entry of `--peers` equals the stored one, and the move still applies. With that scheduler not started, 2 of 6 gateways joined the source; with all three started, none did. The record equals that of a restart of the source before its `--peers` is updated. Rejected without a build: dropping the move when another address has changed. The source would then lose a replaced peer, or announce its former address. `TestCopyWithAReplacedPeersFormerAddressDoesNotAdvertiseItsSource`.
 
 **Test.** `TestCopiedAddressBookDoesNotAdvertiseAnAddressOfItsSource`.
+
+**Superseded.** [The copy ID](../cluster-identity.md) has replaced this fix.

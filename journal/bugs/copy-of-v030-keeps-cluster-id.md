@@ -11,3 +11,5 @@
 **Limit.** Such directories at other addresses are also what a move of the schedulers during the upgrade looks like, so the command remains necessary.
 
 **Tests.** `TestCopyOfDirectoriesWithoutAnArchiveTakesItsOwnClusterID`.
+
+**Superseded.** [The copy ID](../cluster-identity.md) has replaced this fix.

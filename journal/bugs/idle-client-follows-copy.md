@@ -32,3 +32,5 @@ The refusal has the code `unavailable` and no announcement, so the client learns
 `TestCopiedCredentialsReachACopyAtAllFormerAddresses` has no fix in the client. The copy's administrator and the source's have identical files, and expect different clusters. The source receives the same request from both.
 
 **Tests.** `TestClientThatMissedAReplacementDoesNotFollowACopy`, `TestClientThatMissedAReplacementReachesItsClusterBesideACopy`, `TestClientThatMissedTwoReplacementsReachesItsCluster`, `TestExpectsInitialCluster`, `TestOnlyCopiesHaveTheCopyFlag`.
+
+**Superseded.** [The copy ID](../cluster-identity.md) has replaced this fix.

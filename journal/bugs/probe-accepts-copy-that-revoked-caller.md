@@ -11,3 +11,5 @@
 **Cost.** A revoked certificate can read the three advertised addresses until it expires.
 
 **Test.** `TestProbeRevealsAnotherClusterToARevokedCaller`.
+
+**Superseded.** [The copy ID](../cluster-identity.md) has replaced this fix.

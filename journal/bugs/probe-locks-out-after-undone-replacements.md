@@ -13,3 +13,5 @@
 **Test.** `TestNewSchedulersFlagReplacesTheLearnedAddresses`.
 
 An independent tester (a model) saw that a new `--schedulers` helps only while it is given, because the ignored record stays in the file, and not at all with a file of v0.4.0. Deleting the file remains the remedy.
+
+**Superseded.** [The copy ID](../cluster-identity.md) has replaced this fix.

@@ -11,3 +11,5 @@
 **Open.** A client or node that heard none of those announcements is still locked out while the one scheduler that it knows is down: it was idle, or ran v0.4.0 and is upgraded during that outage. One contact with that scheduler ends this. Rejected without a build: accepting a scheduler that announces no configured address. A copy behind a proxy at a former address announces the same, and would acknowledge the source's changes. `TestIdleClientUsesFallbackAddressesAfterReplacementsInAPeerNetwork`.
 
 **Tests.** `TestFallbackAddressesSurviveReplacementsInAPeerNetwork`, `TestLaterAnnouncementReplacesAnIndirectOne`, `TestRepeatedAnnouncementsAreNotStored`.
+
+**Superseded.** [The copy ID](../cluster-identity.md) has replaced this fix.

@@ -15,3 +15,5 @@
 **What remains.** A source to which no node has reported at command version 5 has no record. If its nodes stopped before the upgrade from v0.3.0, its disks and reports are those of a real copy.
 
 **Tests.** `TestUpgradedSourceWithoutRunningNodesRefusesToBecomeACopy`. `TestSourceWhoseNodesStoppedBeforeTheUpgradeRefusesToBecomeACopy` is expected to fail.
+
+**Superseded.** [The copy ID](../cluster-identity.md) has replaced this fix.

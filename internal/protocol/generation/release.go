@@ -7,7 +7,7 @@ import "slices"
 //  1. A commit reserves it, with its decisions and withdrawals.
 //  2. The archive and the committee get that commit.
 //  3. A second commit checks the floors, and publishes it (Queue.SelectPublication).
-//  4. The archive and the committee get that commit too, which releases it to gateways and clients (Progress.IsReleased).
+//  4. The archive and the committee get that commit too, which releases it to readers (Progress.IsReleased).
 //
 // Steps 3 and 4 cannot be omitted: a leader that has failed over or was rewound must know whether it may still
 // withdraw.

@@ -31,7 +31,8 @@ func (s *apiService) DeclareCopy(ctx context.Context, _ *pb.RecoveryRequest) (*p
 		}
 		return nil, catalog.Errorf(
 			catalog.Conflict,
-			"--as-copy needs schedulers that are waiting for a recovery, and these have a leader, with the cluster ID %q: %s",
+			"--as-copy needs schedulers that are waiting for a recovery, "+
+				"and these have a leader, with the cluster ID %q: %s",
 			clusterID,
 			advice,
 		)

@@ -110,7 +110,8 @@ func (m *generationModel) acceptLoss(s *generationState, roster workerSet) {
 		s.acceptedLineages |= 1 << m.logs[s.lostPosition.log].history.GetLineageID()
 	}
 	m.sealArchive(s, seal)
-	s.leaders[0].isWaived, s.leaders[1], s.lostPosition, s.newestShown = true, generationLeader{}, position{}, position{}
+	s.leaders[0].isWaived, s.leaders[1] = true, generationLeader{}
+	s.lostPosition, s.newestShown = position{}, position{}
 }
 
 func (m *generationModel) sealArchive(s *generationState, seal record) {

@@ -48,7 +48,7 @@ const (
 	changeBelowFloor         violation = "a change is published below its floor"
 	changeBlocked            violation = "a decided change with its floor is never shown"
 	lostHistoryUnnoticed     violation = "a leader serves a node whose position it lacks"
-	falseLoss                violation = "a leader waits for an administrator, although nothing is lost that was not accepted"
+	falseLoss                violation = "a leader waits for an administrator without an unaccepted loss"
 )
 
 // faultSet has one bit for each fault that can happen once, or that a search permits.

@@ -50,7 +50,8 @@ func runGenerationCases(t *testing.T, expectsViolation bool, cases []generationC
 }
 
 func TestGenerationsAreSafe(t *testing.T) {
-	const withdraws, recovers, accepts = "the leader withdraws a decision", "the leader ends its recovery", "an administrator accepts the loss"
+	const withdraws, recovers = "the leader withdraws a decision", "the leader ends its recovery"
+	const accepts = "an administrator accepts the loss"
 	runGenerationCases(t, false, []generationCase{
 		{
 			"lost floor and failover",

@@ -98,9 +98,11 @@ func WriteCopyID(path, copyID string) error {
 			entries = append(entries, entry...)
 		}
 	}
-	if mapping.Content = entries; copyID != "" {
-		mapping.Content = append(entries, &yaml.Node{Kind: yaml.ScalarNode, Value: key}, &yaml.Node{Kind: yaml.ScalarNode, Value: copyID})
+	if copyID != "" {
+		entries = append(entries, &yaml.Node{Kind: yaml.ScalarNode, Value: key})
+		entries = append(entries, &yaml.Node{Kind: yaml.ScalarNode, Value: copyID})
 	}
+	mapping.Content = entries
 	if text, err = yaml.Marshal(&document); err != nil {
 		return err
 	}
