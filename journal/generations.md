@@ -4,7 +4,7 @@ Package `internal/protocol/generation` has the rules, and `archivemodel` execute
 
 ## Problem
 
-Of the first 16 known issues of v0.5.0, 11 come from inferring lost history from epochs, clocks and marker files, or from issuing numbers that the archive lacks. Two rounds of fixes each added cases, and found more.
+Of the first 16 known issues of v0.5.0, 9 come from inferring lost history from epochs, clocks and marker files, or from issuing numbers that the archive lacks. Two rounds of fixes each added cases, and found more.
 
 ## Rules
 
@@ -77,7 +77,7 @@ The general form: a leader can be set back to any state in which it may still wi
 
 ## What remains
 
-Each of these has a trace in `TestFaultsBeyondTheGenerationsHaveAViolation`, and v0.5.0 has each too.
+Each of these has a trace in `TestFaultsBeyondTheGenerationsHaveAViolation`. By argument, v0.5.0 has each too.
 
 | faults | the harmless history that looks the same |
 | --- | --- |
