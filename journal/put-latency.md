@@ -31,3 +31,11 @@ I expected 0.2 s on S3 in every row. But `ListDatasets` now waits until the lead
 ## Not done: uploading while hashing
 
 The patch is made and uploaded beside the hashing and the upload. The upload itself waits 0.4 s for the hash, a tenth of its time on 1 Gbit/s. An object's name starts with its SHA-256, which the file origin verifies, a rerun finds, and S3's signature binds. The dry run that spares a refused change its upload needs it too. A temporary name would need a copy on S3, which takes longer than the hash.
+
+## Uploading while validating
+
+The hash still comes first, but nothing else does. For a file of 8 MiB or more, it runs beside the first calls to a scheduler, and the upload starts when it ends. The validation, the dry run and the check of the tables then overlap the transfer. A single `PUT` withholds its last bytes until they pass, and a multipart upload its completion. A refusal aborts it.
+
+That costs a second SHA-256 pass, whose result is compared with the first. The validation starts after the hash, so that the hash has every core of a small machine.
+
+On three sites at 1 Gbit/s, `chunk put` of an edit went from 5.5 to 5.0 s, of which the transfer is 4.1 s. The first uploaded byte waits for the hash and one `CreateUpload`; that time was not measured by itself.

@@ -1,0 +1,74 @@
+# Holders confirm the SHA-256 and the row counts
+
+## Problem
+
+A rewrite of 500 MB was on the workers after 2 s, and served after 11 s. One scheduler read it up to three times, each over one connection: the old rows, the new rows, and the SHA-256, which no holder of a part could check. S3 attests no SHA-256 for a multipart upload. Twenty rewrites at once took 131 s, and so did every correction behind them.
+
+## The SHA-256
+
+| option | outcome |
+| --- | --- |
+| upload with one `PUT`, so that S3 attests it | The upload goes from 2 to 7 s, and imports gain nothing. |
+| trust the CRC-64 | Only the publisher connects it with the SHA-256, and a test had shown parts visible under another file's hash. |
+| read faster | 4 s for each object on 1 Gbit/s, whatever the parallelism. Built, for what remains. |
+| state the hash's state at each cut | Chosen. Each holder resumes the hash, and compares the state after its part. It costs a second SHA-256 of 14 MB. |
+
+A part states its end, not its start. The first part then starts from the initial state by construction, and the last states the finished hash, so the leader compares two strings. The first version stored the unfinished last state. The simulator's hashes are made up, and no state leads to them.
+
+The chain proves the bytes on the workers, not those in the origin. The first copy of each part comes from the origin, unless workers may reuse what they hold: with a patch, or with a former version of the same bytes. Then an attested CRC or a read is still needed. Hashing the root on three schedulers does not suffice there, because nobody has tied that root to the SHA-256.
+
+**Wrong guess:** that a refused part fails its change. The planner abandons the parts, because their holders may lie, and then needs up to six whole downloads. With a wrong state and a right object, it published the whole copies without a word. Now refusals by two operators start one read, which names the part. In the tests, a flipped byte fails 2 s after its submission instead of 17 s.
+
+## Row counts
+
+The publisher states each table's rows. Holders compare them, so a count that is too high passes the guard and then fails its change. If all counts are known, the resolver compares them, and there is no check at all for JSON Lines.
+
+- A row of the catalog stays at 176 bytes. The names of the tables are interned, and the numbers precede the URL's suffix in its string: about 4 bytes for a plain chunk. Names in each row would have cost about 100 bytes for a ZIP chunk.
+- A ZIP chunk is cut between the keys of its JSON Lines tables. Each part lists its runs of lines, which its holders validate and count. The leader reads the directory, and checks that the runs tile each table.
+- Writing that showed an older gap: two parts could each be valid JSON Lines while their concatenation is not, if the first ends inside a line or the second starts with a byte order mark. Holders now refuse both.
+- A version without counts gets them from two operators' copies, and otherwise from a read. They are not stored, because the version is about to be replaced.
+- A move of the same bytes inherits its counts and ignores stated ones, since the leader checks no footers for it.
+
+## What is still read
+
+An import without a root, a submission without states or counts, and an edit on an origin that attests nothing. A read keeps eight ranges of 4 MiB in flight. SHA-256 cannot be divided, so concurrent objects go to the scheduler with the fewest bytes, and only a root is shared among all three. The planner adds that wait to the price of parts without states.
+
+Checks are limited by bytes, and objects of up to 16 MiB have their own queue. In the simulator, 2,000 appends a second without roots end within 0.65 s. With eight at a time, 5,361 of 6,179 were unfinished after 8 s.
+
+## Results
+
+Single runs on 32 shared cores. The load average was 35 before and 170 to 220 after, so the later times are upper bounds. The counts of bytes are exact.
+
+| 120 workers on three sites, seconds | before | after |
+| --- | --- | --- |
+| rewrite: `chunk put`, of which the upload needs 4.1 | 10.7 | 5.0 |
+| rewrite: then until served | 11.0 | AFTER_REWRITE |
+| edit: `chunk put` | 5.5 | 5.0 |
+| edit: then until served | 5.8 | 2.5, 2.6 |
+| bytes that schedulers read for both | 2 GB | 0 |
+
+| phase, seconds since the submission | committed | assigned | checked | downloaded | decided | published | served |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| rewrite | 0.10 | 0.20 | none | 7.74 | 7.91 | 8.11 | 8.35 |
+| edit | 0.10 | 0.20 | 0.21 | 2.33 | 2.42 | 2.63 | 2.87 |
+
+Before, the checks ended at about 10.5 s and 5.3 s. Now only the downloads remain. Those of the rewrite pass 2 GB through TLS and a router in user space, on cores that were six times oversubscribed. The simulator gives 2.5 s for that fleet.
+
+| one site, 88 MB/s for each connection: visible after the upload, seconds | before | after |
+| --- | --- | --- |
+| opaque rewrite; its workers need 2.2 | 6.0 | 2.5 |
+| edit, with an attested CRC | | 1.6 |
+| edit, with no attestation | 6.7 | 1.9 |
+
+| simulated, 2,000 workers, no attestation, seconds | before | states and counts alone | with the other changes of this release |
+| --- | --- | --- | --- |
+| slowest of twenty rewrites | 131.6 | 8.8 | 6.9 |
+| other corrections: median; slowest of 52 | 11.5; 131.4 | 3.8; 5.0 | 1.7; 4.4 |
+| bytes that schedulers read | 39 GB | 0 | 0 |
+
+The burst needs at least 2,280 part downloads on 2,000 workers, so some wait for a second cycle, and so does a correction that arrives then.
+
+## Remaining
+
+- A wrong count, or unsorted keys, under right hashes fails only after the whole downloads, because the read compares no rows.
+- Real processes have not reached 2,000 appends a second without roots: see the next section.
