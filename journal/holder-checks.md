@@ -33,7 +33,7 @@ The publisher states each table's rows. Holders compare them, so a count that is
 
 An import without a root, a submission without states or counts, and an edit on an origin that attests nothing. A read keeps eight ranges of 4 MiB in flight. SHA-256 cannot be divided, so concurrent objects go to the scheduler with the fewest bytes, and only a root is shared among all three. The planner adds that wait to the price of parts without states.
 
-Checks are limited by bytes, and objects of up to 16 MiB have their own queue. In the simulator, 2,000 appends a second without roots end within 0.65 s. With eight at a time, 5,361 of 6,179 were unfinished after 8 s.
+Checks are limited by bytes, and objects of up to 16 MiB have their own queue. In the simulator, 2,000 appends a second without roots end within 0.65 s. With eight at a time, 5,361 of about 6,000 were unfinished after 8 s. On real processes, with 12 workers on one site and batched submissions, 2,000 a second for 8 s were served after 1.8 s at p99, with 1.2 cores of the leader; eight reads had allowed 120 a second.
 
 ## Results
 
@@ -45,14 +45,14 @@ Single runs on 32 shared cores. The load average was 35 before and 170 to 220 af
 | rewrite: then until served | 11.0 | AFTER_REWRITE |
 | edit: `chunk put` | 5.5 | 5.0 |
 | edit: then until served | 5.8 | 2.5, 2.6 |
-| bytes that schedulers read for both | 2 GB | 0 |
+| bytes that schedulers read for both | up to 1.5 GB for the rewrite alone, by a trace | 0, by their counters |
 
 | phase, seconds since the submission | committed | assigned | checked | downloaded | decided | published | served |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | rewrite | 0.10 | 0.20 | none | 7.74 | 7.91 | 8.11 | 8.35 |
 | edit | 0.10 | 0.20 | 0.21 | 2.33 | 2.42 | 2.63 | 2.87 |
 
-Before, the checks ended at about 10.5 s and 5.3 s. Now only the downloads remain. Those of the rewrite pass 2 GB through TLS and a router in user space, on cores that were six times oversubscribed. The simulator gives 2.5 s for that fleet.
+The earlier build has no timeline. Its trace showed reads of 7.4 and 5.0 s in series for a rewrite, and an edit that waited 3 s after its downloads. Now only the downloads remain. Those of the rewrite pass 2 GB through TLS and a router in user space, on cores that were six times oversubscribed. The simulator gives 2.5 s for that fleet.
 
 | one site, 88 MB/s for each connection: visible after the upload, seconds | before | after |
 | --- | --- | --- |
@@ -70,5 +70,6 @@ The burst needs at least 2,280 part downloads on 2,000 workers, so some wait for
 
 ## Remaining
 
-- A wrong count, or unsorted keys, under right hashes fails only after the whole downloads, because the read compares no rows.
-- Real processes have not reached 2,000 appends a second without roots: see the next section.
+- With one call for each append, `testbed throughput --submit` sustained 500 a second. At 2,000 and a load average of 200, the acknowledgements themselves took 8 s and exceeded the limit of concurrent calls. The cause is not isolated.
+- Presigning takes 15% of the leader's CPU time at that rate, once for the check and once for the holders.
+- The simulator counts a version without stored counts by a read, and does not model the holders' answers.

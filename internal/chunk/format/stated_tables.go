@@ -70,15 +70,15 @@ func CompareStatedTables(stated, actual []*pb.TableSummary) error {
 	if len(stated) == 0 || AreTablesEqual(stated, actual) {
 		return nil
 	}
-	return fmt.Errorf("%w: it has %.200q, expected %.200q", ErrOtherTables, FormatTables(actual), FormatTables(stated))
+	return fmt.Errorf("%w: it has %.200q, expected %.200q", ErrOtherTables, EncodeTables(actual), EncodeTables(stated))
 }
 
 // AreTablesEqual ignores unknown fields.
-func AreTablesEqual(a, b []*pb.TableSummary) bool { return FormatTables(a) == FormatTables(b) }
+func AreTablesEqual(a, b []*pb.TableSummary) bool { return EncodeTables(a) == EncodeTables(b) }
 
-// FormatTables returns ROWS for a plain chunk. For a ZIP chunk, it returns NAME.parquet:ROWS or
+// EncodeTables returns ROWS for a plain chunk. For a ZIP chunk, it returns NAME.parquet:ROWS or
 // NAME.jsonl:ROWS:BYTES for each table, separated by spaces.
-func FormatTables(tables []*pb.TableSummary) string {
+func EncodeTables(tables []*pb.TableSummary) string {
 	texts := make([]string, len(tables))
 	for index, table := range tables {
 		texts[index] = strconv.FormatInt(table.GetRowCount(), 10)
@@ -92,7 +92,7 @@ func FormatTables(tables []*pb.TableSummary) string {
 	return strings.Join(texts, " ")
 }
 
-// ParseTables is the inverse of FormatTables.
+// ParseTables is the inverse of EncodeTables.
 func ParseTables(text string) (tables []*pb.TableSummary, err error) {
 	for element := range strings.FieldsSeq(text) {
 		table, numbers := &pb.TableSummary{}, element

@@ -76,7 +76,7 @@ func TestEachTableIsValidated(t *testing.T) {
 	result, err := validateArchive(archive, format.Unspecified)
 	require.NoError(t, err)
 	assert.Equal(t, format.Result{Format: format.Zip, Tables: result.Tables}, result)
-	assert.Equal(t, "blocks.parquet:10 logs.jsonl:0:0", format.FormatTables(result.Tables))
+	assert.Equal(t, "blocks.parquet:10 logs.jsonl:0:0", format.EncodeTables(result.Tables))
 	tables, err := format.ListTables(openText(archive))
 	require.NoError(t, err)
 	require.Len(t, tables, 2)

@@ -273,7 +273,7 @@ func TestIndexIsNoTableAndMustBelongToItsBytes(t *testing.T) {
 	indexed := newChunk(t, row, "a")
 	result, err, schemaErr := validate(indexed.data)
 	require.NoError(t, cmp.Or(err, schemaErr))
-	assert.Equal(t, "logs.jsonl:1:18", format.FormatTables(result.Tables))
+	assert.Equal(t, "logs.jsonl:1:18", format.EncodeTables(result.Tables))
 	schema, _ := format.ReadSchema(indexed.openFile(), format.Zip)
 	plainSchema, _ := format.ReadSchema(newChunk(t, row).openFile(), format.Zip)
 	assert.Equal(t, plainSchema, schema)

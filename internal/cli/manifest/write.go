@@ -41,6 +41,6 @@ func WriteRecord(output io.Writer, chunk *pb.ChunkSpec) error {
 	}{
 		chunk.Start, chunk.End, chunk.Url, chunk.Size, chunk.Sha256, chunk.Root, format.GetName(chunk.Format), schemaHash, chunk.ValidatedKeys,
 		chunk.Patch.GetUrl(), chunk.Patch.GetSize(), chunk.Patch.GetBaseSha256(), checksum,
-		format.FormatTables(chunk.Tables), formatParts(chunk), formatPartClaims(chunk), chunk.PartsDigest,
+		format.EncodeTables(chunk.Tables), formatParts(chunk), formatPartClaims(chunk), chunk.PartsDigest,
 	})
 }

@@ -232,8 +232,9 @@ func (c *Checker) readObject(ctx context.Context, check objectcore.Check, report
 func verifyContents(object origin.ObjectReader, check objectcore.Check, report *pb.ObjectReport, copyContents func(io.Writer) error) error {
 	spec, hash := check.Spec, sha256.New()
 	tree, validator := &proof.Builder{}, format.NewValidator(spec, check.KeyField)
-	// Workers have validated bytes with this hash against a known root and format.
-	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified
+	// Workers have validated bytes with this hash against a known root and format, unless they have refused the parts' claims.
+	hasDoubtedClaims := len(spec.GetParts()) > 0 && spec.GetParts()[0].GetSha256State() != ""
+	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified && !hasDoubtedClaims
 	parts := newPartHasher(spec.GetParts())
 	outputs := []io.Writer{hash, tree, parts}
 	if !isDescribed {
@@ -259,6 +260,9 @@ func verifyContents(object origin.ObjectReader, check objectcore.Check, report *
 	}
 	result, err := validator.Finish(object)
 	report.Root, report.Format = root[:], result.Format
+	if err == nil {
+		err = format.CompareStatedTables(spec.GetTables(), result.Tables)
+	}
 	if err == nil && check.NeedsRows && result.IsEmpty && result.Format != format.Opaque {
 		return errNoRows
 	}

@@ -186,7 +186,7 @@ func (t *Tracker) describeCheck(task *objectTask) Check {
 	if !version.HasPublishedBytes() && !task.reliesOnPartClaims() {
 		requirePartHashes(version, check.Spec)
 	}
-	if check.Tables = t.describeTableCheck(task); check.Tables != nil {
+	if check.Tables = t.describeTableCheck(task); check.Tables != nil || len(check.Spec.Parts) > 0 {
 		check.Spec.Tables = version.Tables()
 	}
 	return check
