@@ -15,8 +15,8 @@ import (
 // Each test here compares the model with a figure that can be computed by hand.
 
 // publicationSeconds is the time from a decision to the gateways in parseThreeSites. The decision and the publication
-// each take one write to the archive, with its two round trips from the leader, and one commit.
-const publicationSeconds = 2 * (0.1 + 2*0.2 + 0.2)
+// each take one write to the archive and one commit. Leadership moves to the archive's site, whose nearest voter is 0.1 s away.
+const publicationSeconds = 2 * (0.1 + 0.1)
 
 // parseThreeSites returns an idle fleet with default settings, in which a chunk takes 10 s.
 func parseThreeSites(t *testing.T, events string) *scenario.Scenario {
