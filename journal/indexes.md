@@ -49,20 +49,20 @@ Pieces also spread a popular contract over the holders, and bound what a failure
 ## What each step gained
 
 One chunk of 10,000 blocks (411 MB; 3.9 M logs), pyarrow's defaults with zstd. Workers were 80 ms away at 100 Mbit/s, the gateway had four processors,
-and disks were warm. The machine's load was 85 to 380 on 32 cores, so times are upper bounds, and most are single runs.
+and disks were warm. The machine's load was 65 to 380 on 32 cores, so times are upper bounds, and most are single runs.
 
 | step | before | after |
 | --- | --- | --- |
 | reserving memory after pruning: round trips for 16 row groups with 8 MiB of read-ahead (a test in virtual time) | 21 | under 8 |
 | reading a ZIP tail once: round trips for the directory of three tables | 6 to 8 | 2, or 1 for a small chunk |
-| index, rare contract (6 rows) | 109 MB, 6.4 s | 7 kB with the rows, 0.11 s |
+| index, rare contract (6 rows) | 109 MB, 6.4 s | 7 to 9 kB with the rows, 0.11 to 0.13 s |
 | index, rank 100 (3,377 rows) | 105 MB, 5.1 s | 0.45 MB, 0.79 s |
 | index, the most popular contract (453,000 rows) | 213 MB, 18.7 s | 39 MB, 4.6 s |
 | decoding a dictionary only when a page uses it: worker CPU for 6 and 9 rows | 35 and 59 ms | 27 and 45 ms |
 | one request for a worker's chunks: requests for 20,000 chunks on 60 workers | 20,000 | 2,230 |
 
 Over those 20,000 small chunks, a hash, a rare contract or a wallet took 2.5 to 4.2 s in twelve queries, 2 to 4 kB and 0.1 ms of gateway CPU for each chunk.
-Three indexes add 23.3%, and take 20 CPU seconds and 2 GB to build: 4.8 s on eight processors at a load of 54, and 6.2 s more for `chunk put` at 115.
+Three indexes add 23.3%, and take 20 CPU seconds and 2 GB to build: 4.8 s on eight processors at a load of 54, and 6.2 and 8.5 s more for `chunk put` at loads of 115 and 103.
 With the layout for patches, the patch for the last 10 blocks grows from 112 to 302 kB.
 
 ## Where the time goes
@@ -71,10 +71,10 @@ With the layout for patches, the patch for the last 10 blocks grows from 112 to 
 | --- | --- | --- |
 | round trip | 80 ms | 80 ms |
 | worker: index and proofs | 0.1 ms | |
-| worker: rows, on up to four threads | 20 to 45 ms; 63 ms of CPU before the dictionaries were deferred | about 5 ms of CPU for each row: one page of each column |
+| worker: rows, on up to four threads | 30 to 55 ms; 50 ms of CPU, and 63 before the dictionaries were deferred | about 5 ms of CPU for each row: one page of each column |
 | gateway | 0.9 ms of CPU | |
 
-64 clients with 2,000 different contracts got 125 queries/s. By its CPU time, the gateway could serve about 4,000. The three holders got eight cores together, and spent 60% of that in zstd,
+64 clients with 2,000 different contracts got 125 queries/s, and 165 with deferred dictionaries. By its CPU time, the gateway could serve about 4,000. The three holders got eight cores together. A profile of their code has 60% in zstd,
 because a default page has 20,000 rows. 400 queries/s need about 20 cores of holders (calculated), or small pages: with the layout for patches a query takes 20 to 27 ms.
 The first guess, that walking page headers would dominate, was wrong: it takes 6%.
 

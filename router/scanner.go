@@ -66,7 +66,7 @@ func (s *IndexScanner) GetTraffic() (requestCount, byteCount int64) {
 	return s.requestCount.Load(), s.receivedSize.Load()
 }
 
-// ScanChunk is a scan.ScanIndexFunc for a chunk of the pinned snapshot. It tries every holder before it asks for the
+// ScanChunk is a scan.IndexFunc for a chunk of the pinned snapshot. It tries every holder before it asks for the
 // pages, and never does so for overload, because pages would cost those holders more.
 func (s *IndexScanner) ScanChunk(
 	ctx context.Context,

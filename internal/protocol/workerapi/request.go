@@ -74,7 +74,13 @@ func (r Request) GetPath() string {
 		path = GetVersionPath(r.Version) + path
 	}
 	if route.fromName != "" {
-		path += "?" + route.fromName + "=" + strconv.FormatInt(r.From, 10) + "&" + route.toName + "=" + strconv.FormatInt(r.To, 10)
+		path += "?" + route.fromName + "=" + strconv.FormatInt(
+			r.From,
+			10,
+		) + "&" + route.toName + "=" + strconv.FormatInt(
+			r.To,
+			10,
+		)
 	}
 	switch {
 	case r.Kind == RowsProof && r.ResumeOffset != 0:
@@ -121,7 +127,15 @@ func DecodeRequest(method string, location *url.URL) (request Request, err error
 	}
 	parameters := parameterReader{rawQuery: location.RawQuery}
 	if route.fromName != "" {
-		request.From, request.To = parameters.readInteger(route.fromName, math.MinInt64, math.MaxInt64), parameters.readInteger(route.toName, math.MinInt64, math.MaxInt64)
+		request.From, request.To = parameters.readInteger(
+			route.fromName,
+			math.MinInt64,
+			math.MaxInt64,
+		), parameters.readInteger(
+			route.toName,
+			math.MinInt64,
+			math.MaxInt64,
+		)
 	}
 	switch _, isResumed := parameters.findText(StartParameter); {
 	case parameters.err != nil:
