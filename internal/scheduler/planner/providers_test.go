@@ -24,10 +24,10 @@ func (h *harness) setProvider(provider string, workers ...placement.Worker) {
 	}
 }
 
-// countConfinedChunks counts the versions whose listed replicas are all at the provider.
-func countConfinedChunks(versions []placement.Version, provider string) (count int) {
+// countConfinedChunks counts the versions whose listed replicas are all at the provider "large".
+func countConfinedChunks(versions []placement.Version) (count int) {
 	for _, version := range versions {
-		isElsewhere := func(worker placement.Worker) bool { return worker.Spec().GetProvider() != provider }
+		isElsewhere := func(worker placement.Worker) bool { return worker.Spec().GetProvider() != "large" }
 		if !slices.ContainsFunc(listWorkers(version, placement.Listed), isElsewhere) {
 			count++
 		}
@@ -50,12 +50,12 @@ func TestChangesAndRepairsAvoidTheProviderOfAllOtherReplicas(t *testing.T) {
 				versions = append(versions, change.Adds()...)
 				h.runUntilVisible(20, change)
 			}
-			assert.Zero(t, countConfinedChunks(versions, "large"))
+			assert.Zero(t, countConfinedChunks(versions))
 			h.SetLiveness(others[0], placement.Dead)
 			h.SetLiveness(others[1], placement.Dead)
 			h.runCycles(100)
 			assert.Zero(t, countBelowFloor(versions))
-			assert.Zero(t, countConfinedChunks(versions, "large"))
+			assert.Zero(t, countConfinedChunks(versions))
 		})
 	}
 }
@@ -68,7 +68,7 @@ func TestFleetThatGetsProvidersConvergesAndThenMovesNothing(t *testing.T) {
 	h.setProvider("large", workers[:10]...)
 	h.setProvider("small", workers[10:]...)
 	h.runCycles(1000)
-	assert.Zero(t, countConfinedChunks(versions, "large"))
+	assert.Zero(t, countConfinedChunks(versions))
 	moveCount := h.assignedCount[pb.Reason_REASON_BALANCE]
 	h.runCycles(300)
 	assert.Equal(t, moveCount, h.assignedCount[pb.Reason_REASON_BALANCE])
@@ -83,7 +83,7 @@ func TestFullProviderBlocksNoChange(t *testing.T) {
 	versions := change.Adds()
 	h.runUntilVisible(100, change)
 	h.runCycles(100)
-	assert.Equal(t, 4, countConfinedChunks(versions, "large"))
+	assert.Equal(t, 4, countConfinedChunks(versions))
 }
 
 func TestSitesPrecedeProviders(t *testing.T) {
@@ -100,7 +100,7 @@ func TestSitesPrecedeProviders(t *testing.T) {
 		assert.Equal(t, []string{"a", "b", "c"}, listSites(versions[len(versions)-1]))
 	}
 	h.runCycles(500)
-	assert.Zero(t, countConfinedChunks(versions, "large"))
+	assert.Zero(t, countConfinedChunks(versions))
 	for _, version := range versions {
 		assert.Equal(t, []string{"a", "b", "c"}, listSites(version))
 	}
