@@ -88,7 +88,10 @@ func (c *Client) startObjectUpload(ctx context.Context, dataset string, content 
 	options PutOptions,
 ) (_ *objectUpload, err error) {
 	u := &objectUpload{
-		ctx: ctx, client: c, request: &pb.CreateUploadRequest{Dataset: dataset, Size: content.Size()}, permitted: make(chan struct{}),
+		ctx:       ctx,
+		client:    c,
+		request:   &pb.CreateUploadRequest{Dataset: dataset, Size: content.Size()},
+		permitted: make(chan struct{}),
 	}
 	u.source = uploadSource{content: content, onProgress: options.OnProgress, permitted: u.permitted}
 	if !isOverlapped(content.Size(), options) {
@@ -143,7 +146,8 @@ func (u *objectUpload) complete() (string, error) {
 	return u.transfer.wait()
 }
 
-// stop aborts an unfinished upload. It lets a running creation end first, because only its answer names the multipart upload.
+// stop aborts an unfinished upload. It lets a running creation end first, because only its answer names the multipart
+// upload.
 func (u *objectUpload) stop() {
 	if u.creation != nil {
 		defer time.AfterFunc(abortTimeout, u.creation.cancel).Stop()

@@ -37,7 +37,11 @@ func newLargeUploadFixture(t *testing.T, uploadID string, dryRunError error) lar
 	t.Cleanup(origin.Close)
 	return largeUploadFixture{events: events, client: newTestClient(t, serveSchedulers(t, mockScheduler{
 		createUpload: func(request *pb.CreateUploadRequest) *pb.CreateUploadResponse {
-			return &pb.CreateUploadResponse{Url: "object", UploadId: uploadID, Parts: []*pb.UploadPart{{PutUrl: origin.URL, Size: request.Size}}}
+			return &pb.CreateUploadResponse{
+				Url:      "object",
+				UploadId: uploadID,
+				Parts:    []*pb.UploadPart{{PutUrl: origin.URL, Size: request.Size}},
+			}
 		},
 		completeUpload: func(*pb.CompleteUploadRequest) { events <- "store" },
 		abortUpload:    func() { events <- "abort" },
@@ -73,7 +77,12 @@ func TestLargeObjectIsSentDuringItsChecksAndStoredAfterThem(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newLargeUploadFixture(t, test.uploadID, test.dryRunError)
-			_, err := f.client.Put(t.Context(), "blocks", newObject(0, 10, buildLargeRows()+test.suffix), PutOptions{NoPatch: true})
+			_, err := f.client.Put(
+				t.Context(),
+				"blocks",
+				newObject(0, 10, buildLargeRows()+test.suffix),
+				PutOptions{NoPatch: true},
+			)
 			assert.Equal(t, slices.Contains(test.expected, "submit"), err == nil, "%v", err)
 			assert.Equal(t, test.expected, drainChannel(f.events))
 		})

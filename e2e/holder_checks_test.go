@@ -57,7 +57,10 @@ func TestSchedulersReadAtMostTheFootersOfARewrite(t *testing.T) {
 			c.publishSmallBase("events")
 			c.writeRecord(describeAsValid(t, file, c.originURL+"/"+file.name, pathPartSize))
 			c.runCommand(correctionCommand, file.name)
-			require.NotEmpty(t, runJSONCommand[struct{ Versions []struct{ Parts []chunk } }](c.workspace, "chunk explain events 0").Versions[0].Parts)
+			require.NotEmpty(
+				t,
+				runJSONCommand[struct{ Versions []struct{ Parts []chunk } }](c.workspace, "chunk explain events 0").Versions[0].Parts,
+			)
 			if format.HasSchema(file.format) {
 				assert.Less(t, c.schedulerBytes.Load(), int64(len(file.content))/2)
 			} else {
@@ -101,7 +104,12 @@ func listWrongObjectCases() []wrongObjectCase {
 			first.Sha256, first.Root, second.Sha256, second.Root = second.Sha256, second.Root, first.Sha256, first.Root
 			return slices.Concat(content[first.Size:2*first.Size], content[:first.Size], content[2*first.Size:])
 		}},
-		{"missing-part", "the parts have", opaque, editDescription(func(chunk *pb.ChunkSpec) { chunk.Parts = chunk.Parts[1:] })},
+		{
+			"missing-part",
+			"the parts have",
+			opaque,
+			editDescription(func(chunk *pb.ChunkSpec) { chunk.Parts = chunk.Parts[1:] }),
+		},
 		{"wrong-state", "do not lead to the stated state", nil, editDescription(func(chunk *pb.ChunkSpec) {
 			chunk.Parts[2].Sha256State = otherHash + chunk.Parts[2].Sha256State[len(otherHash):]
 		})},
@@ -114,12 +122,22 @@ func listWrongObjectCases() []wrongObjectCase {
 			getLastTable(chunk).RowCount++
 			getLastSpan(chunk).RowCount++
 		})},
-		{"wrong-sum", "row counts are wrong", append(withJSON, format.Parquet), editDescription(func(chunk *pb.ChunkSpec) { getLastTable(chunk).RowCount++ })},
+		{
+			"wrong-sum",
+			"row counts are wrong",
+			append(withJSON, format.Parquet),
+			editDescription(func(chunk *pb.ChunkSpec) { getLastTable(chunk).RowCount++ }),
+		},
 		{"wrong-count-of-whole-copies", "row counts are wrong", withJSON, editDescription(func(chunk *pb.ChunkSpec) {
 			getLastTable(chunk).RowCount++
 			chunk.Parts = nil
 		})},
-		{"unchecked-table", "no row span", []pb.ChunkFormat{format.Zip}, editDescription(func(chunk *pb.ChunkSpec) { chunk.Parts[len(chunk.Parts)-2].RowSpans = nil })},
+		{
+			"unchecked-table",
+			"no row span",
+			[]pb.ChunkFormat{format.Zip},
+			editDescription(func(chunk *pb.ChunkSpec) { chunk.Parts[len(chunk.Parts)-2].RowSpans = nil }),
+		},
 		{"unsorted-keys", "rows must be sorted", withJSON, func(chunk *pb.ChunkSpec, content []byte) []byte {
 			span := getLastSpan(chunk)
 			formatKey := func(offset int64) []byte { return fmt.Appendf(nil, `{"key":%d,`, span.Keys.Start+offset) }
@@ -168,7 +186,15 @@ func TestWrongObjectStaysInvisibleWithoutAReadByTheSchedulers(t *testing.T) {
 // The workers have every part, from a former version of another object.
 func TestHeldPartsDoNotHideAWrongDescriptionOrObject(t *testing.T) {
 	valid, invalid := buildSampleFiles(t)
-	held, other := sampleFile{"held", format.Opaque, valid[0].content}, sampleFile{"other", format.Opaque, invalid[0].content}
+	held, other := sampleFile{
+		"held",
+		format.Opaque,
+		valid[0].content,
+	}, sampleFile{
+		"other",
+		format.Opaque,
+		invalid[0].content,
+	}
 	c := startPathCluster(t, "parts", []sampleFile{held, other}, nil)
 	c.runCommand("%s", c.prepareCommand(held))
 	c.runCommand("chunk delete held --range 0:%d --force --wait", pathRowCount)
@@ -224,7 +250,10 @@ func TestHoldersCountAVersionThatHasNoStoredCounts(t *testing.T) {
 	lines := buildPaddedRows(pathRowCount, 300e3)
 	packTable := func(lines string) string {
 		var packed bytes.Buffer
-		require.NoError(t, format.PackTables(&packed, formattest.BuildDirectory(map[string]string{"logs.jsonl": lines})))
+		require.NoError(
+			t,
+			format.PackTables(&packed, formattest.BuildDirectory(map[string]string{"logs.jsonl": lines})),
+		)
 		return packed.String()
 	}
 	fewLines := buildPaddedRows(10, 300e3)
@@ -234,12 +263,19 @@ func TestHoldersCountAVersionThatHasNoStoredCounts(t *testing.T) {
 			c := startPathCluster(t, "two workers", []sampleFile{former, few}, nil)
 			c.runCommand("dataset create events --replicas 2")
 			c.writeFile("list.csv", fmt.Sprintf("0,%d,%s/former\n", pathRowCount, c.originURL))
-			c.writeFile("manifest", strings.Replace(c.runCommand("chunk manifest list.csv"), "table_summaries", "ignored", 1))
+			c.writeFile(
+				"manifest",
+				strings.Replace(c.runCommand("chunk manifest list.csv"), "table_summaries", "ignored", 1),
+			)
 			c.runCommand("chunk import events manifest --wait")
 			c.writeFile("list.csv", fmt.Sprintf("0,%d,%s/few\n", pathRowCount, c.originURL))
 			c.writeFile("manifest", c.runCommand("chunk manifest list.csv"))
 			c.schedulerBytes.Store(0)
-			assert.Contains(t, c.runFailingCommand("chunk import events manifest --force --wait"), "only 10 rows would replace all 300 rows")
+			assert.Contains(
+				t,
+				c.runFailingCommand("chunk import events manifest --force --wait"),
+				"only 10 rows would replace all 300 rows",
+			)
 			assert.Less(t, c.schedulerBytes.Load(), int64(len(lines)))
 		})
 	}

@@ -54,10 +54,17 @@ func ValidateStatedTables(tables []*pb.TableSummary, chunkFormat pb.ChunkFormat)
 		case table.GetRowCount() < 0 || table.GetSize() < 0:
 			return fmt.Errorf("tables[%d] has a negative row_count or size", index)
 		case chunkFormat != Zip && (index > 0 || table.GetName() != "" || table.GetFormat() != Unspecified || table.GetSize() != 0):
-			return fmt.Errorf("tables must be one element with only row_count, because the format is %s", GetName(chunkFormat))
+			return fmt.Errorf(
+				"tables must be one element with only row_count, because the format is %s",
+				GetName(chunkFormat),
+			)
 		case chunkFormat != Zip:
 		case !tableNamePattern.MatchString(table.GetName()) || index > 0 && tables[index-1].GetName() >= table.GetName():
-			return fmt.Errorf("tables[%d] has the name %.80q, expected valid names in ascending order", index, table.GetName())
+			return fmt.Errorf(
+				"tables[%d] has the name %.80q, expected valid names in ascending order",
+				index,
+				table.GetName(),
+			)
 		case !isJSON && (!isParquet || table.GetSize() != 0):
 			return fmt.Errorf("tables[%d] must have the format jsonl, or parquet without a size", index)
 		}
@@ -97,7 +104,12 @@ func ParseTables(text string) (tables []*pb.TableSummary, err error) {
 	for element := range strings.FieldsSeq(text) {
 		table, numbers := &pb.TableSummary{}, element
 		if fileName, rest, hasName := strings.Cut(element, ":"); hasName {
-			table.Name, table.Format, numbers = strings.TrimSuffix(fileName, path.Ext(fileName)), GetByExtension(fileName), rest
+			table.Name, table.Format, numbers = strings.TrimSuffix(
+				fileName,
+				path.Ext(fileName),
+			), GetByExtension(
+				fileName,
+			), rest
 		}
 		if table.Format == JSONLines {
 			var size string
@@ -108,7 +120,11 @@ func ParseTables(text string) (tables []*pb.TableSummary, err error) {
 			table.RowCount, err = strconv.ParseInt(numbers, 10, 64)
 		}
 		if err != nil || len(tables) == MaxTableCount {
-			return nil, fmt.Errorf("invalid table %.100q: expected ROWS, or up to %d of NAME.parquet:ROWS and NAME.jsonl:ROWS:BYTES", element, MaxTableCount)
+			return nil, fmt.Errorf(
+				"invalid table %.100q: expected ROWS, or up to %d of NAME.parquet:ROWS and NAME.jsonl:ROWS:BYTES",
+				element,
+				MaxTableCount,
+			)
 		}
 		tables = append(tables, table)
 	}

@@ -16,7 +16,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file holds the publisher's claims about parts, and the leader's share of their checks. verifier.go has the holders'.
+// This file holds the publisher's claims about parts, and the leader's share of their checks. verifier.go has the
+// holders'.
 
 // maxTableNameLength bounds what a description adds to the log. CheckRowSpans compares the names.
 const maxTableNameLength = 64
@@ -25,7 +26,15 @@ const maxTableNameLength = 64
 func FormatClaims(part *pb.ChunkPart) string {
 	text := []byte(part.GetSha256State())
 	for _, span := range part.GetRowSpans() {
-		text = fmt.Appendf(text, "/%d,%d,%d,%d,%d", span.GetOffset(), span.GetSize(), span.GetKeys().GetStart(), span.GetKeys().GetEnd(), span.GetRowCount())
+		text = fmt.Appendf(
+			text,
+			"/%d,%d,%d,%d,%d",
+			span.GetOffset(),
+			span.GetSize(),
+			span.GetKeys().GetStart(),
+			span.GetKeys().GetEnd(),
+			span.GetRowCount(),
+		)
 		if span.GetTable() != "" {
 			text = fmt.Appendf(text, ",%s", span.GetTable())
 		}
@@ -64,7 +73,10 @@ func ListClaims(chunk *pb.ChunkSpec) (claims []*pb.PartClaims) {
 			return nil
 		}
 		claims = append(claims, &pb.PartClaims{
-			StartState: startState, EndState: endState, RowSpans: part.GetRowSpans(), ChunkKeys: &pb.KeyRange{Start: chunk.GetStart(), End: chunk.GetEnd()},
+			StartState: startState,
+			EndState:   endState,
+			RowSpans:   part.GetRowSpans(),
+			ChunkKeys:  &pb.KeyRange{Start: chunk.GetStart(), End: chunk.GetEnd()},
 		})
 		startState = endState
 	}
@@ -73,7 +85,10 @@ func ListClaims(chunk *pb.ChunkSpec) (claims []*pb.PartClaims) {
 
 // validateClaims requires parts that tile the chunk.
 func validateClaims(chunk *pb.ChunkSpec) error {
-	hasClaims := slices.ContainsFunc(chunk.GetParts(), func(part *pb.ChunkPart) bool { return FormatClaims(part) != "" })
+	hasClaims := slices.ContainsFunc(
+		chunk.GetParts(),
+		func(part *pb.ChunkPart) bool { return FormatClaims(part) != "" },
+	)
 	if !hasClaims && len(chunk.GetTables()) == 0 {
 		return nil
 	}
@@ -86,7 +101,11 @@ func validateClaims(chunk *pb.ChunkSpec) error {
 		offset, spans = offset+part.GetSize(), append(spans, part.GetRowSpans()...)
 		if offset == chunk.GetSize() {
 			if !strings.EqualFold(part.GetSha256State(), chunk.GetSha256()) {
-				return fmt.Errorf("the last part ends with the SHA-256 %.80q, expected %s", part.GetSha256State(), chunk.GetSha256())
+				return fmt.Errorf(
+					"the last part ends with the SHA-256 %.80q, expected %s",
+					part.GetSha256State(),
+					chunk.GetSha256(),
+				)
 			}
 			break
 		}
@@ -110,13 +129,20 @@ func validateSpansOfPart(part *pb.ChunkPart, offset int64) error {
 	end := offset + part.GetSize()
 	for _, span := range part.GetRowSpans() {
 		isInside := span.GetOffset() >= offset && span.GetSize() > 0 && span.GetSize() <= end-span.GetOffset()
-		if !isInside || span.GetKeys().GetStart() >= span.GetKeys().GetEnd() || span.GetRowCount() < 0 || span.GetRowCount() > span.GetSize() {
-			return fmt.Errorf("the row span at offset %d is empty, has an invalid row count, or exceeds the bytes %d:%d", span.GetOffset(), offset, end)
+		if !isInside || span.GetKeys().GetStart() >= span.GetKeys().GetEnd() || span.GetRowCount() < 0 ||
+			span.GetRowCount() > span.GetSize() {
+			return fmt.Errorf(
+				"the row span at offset %d is empty, has an invalid row count, or exceeds the bytes %d:%d",
+				span.GetOffset(),
+				offset,
+				end,
+			)
 		}
 		if len(span.GetTable()) > maxTableNameLength {
 			return fmt.Errorf("the table of a row span has a name of over %d bytes", maxTableNameLength)
 		}
-		if keys := part.GetKeys(); keys != nil && (span.GetSize() != part.GetSize() || !proto.Equal(span.GetKeys(), keys)) {
+		if keys := part.GetKeys(); keys != nil &&
+			(span.GetSize() != part.GetSize() || !proto.Equal(span.GetKeys(), keys)) {
 			return errors.New("a part of JSON Lines must have one row span, with its own bytes and keys")
 		}
 		offset = span.GetOffset() + span.GetSize()
@@ -126,13 +152,17 @@ func validateSpansOfPart(part *pb.ChunkPart, offset int64) error {
 
 // selectJSONTables returns those that have bytes, in the order of their offsets.
 func selectJSONTables(tables []format.Table) []format.Table {
-	tables = slices.DeleteFunc(tables, func(table format.Table) bool { return table.Format != format.JSONLines || table.Size == 0 })
+	tables = slices.DeleteFunc(
+		tables,
+		func(table format.Table) bool { return table.Format != format.JSONLines || table.Size == 0 },
+	)
 	slices.SortFunc(tables, func(a, b format.Table) int { return cmp.Compare(a.Offset, b.Offset) })
 	return tables
 }
 
-// CheckRowSpans verifies that spans, which holders confirm, tile the bytes and the keys of each JSON Lines table, and sum
-// to its count in chunk.Tables. It reads only the directory of a ZIP chunk from object. A mismatch is a format.ErrOtherTables.
+// CheckRowSpans verifies that spans, which holders confirm, tile the bytes and the keys of each JSON Lines table, and
+// sum to its count in chunk.Tables. It reads only the directory of a ZIP chunk from object. A mismatch is a
+// format.ErrOtherTables.
 func CheckRowSpans(chunk *pb.ChunkSpec, spans []*pb.RowSpan, object io.ReaderAt) error {
 	tables, err := format.ListTablesOfFormat(io.NewSectionReader(object, 0, chunk.GetSize()), chunk.GetFormat())
 	if err != nil {
@@ -144,18 +174,34 @@ func CheckRowSpans(chunk *pb.ChunkSpec, spans []*pb.RowSpan, object io.ReaderAt)
 		for offset, end := table.Offset, table.Offset+table.Size; offset < end; spans = spans[1:] {
 			if len(spans) == 0 || spans[0].GetTable() != table.Name || spans[0].GetOffset() != offset ||
 				spans[0].GetSize() > end-offset || spans[0].GetKeys().GetStart() != nextKey {
-				return fmt.Errorf("%w: no row span of its parts starts at offset %d and key %d", format.ErrOtherTables, offset, nextKey)
+				return fmt.Errorf(
+					"%w: no row span of its parts starts at offset %d and key %d",
+					format.ErrOtherTables,
+					offset,
+					nextKey,
+				)
 			}
 			offset, nextKey = offset+spans[0].GetSize(), spans[0].GetKeys().GetEnd()
 			rowCounts[table.Name] += spans[0].GetRowCount()
 		}
 		if nextKey != chunk.GetEnd() {
-			return fmt.Errorf("%w: the row spans of a table end at key %d, expected %d", format.ErrOtherTables, nextKey, chunk.GetEnd())
+			return fmt.Errorf(
+				"%w: the row spans of a table end at key %d, expected %d",
+				format.ErrOtherTables,
+				nextKey,
+				chunk.GetEnd(),
+			)
 		}
 	}
 	for _, stated := range chunk.GetTables() {
-		if actual := rowCounts[stated.GetName()]; stated.GetFormat() != format.Parquet && actual != stated.GetRowCount() {
-			return fmt.Errorf("%w: the row spans of a table have %d rows, expected %d", format.ErrOtherTables, actual, stated.GetRowCount())
+		if actual := rowCounts[stated.GetName()]; stated.GetFormat() != format.Parquet &&
+			actual != stated.GetRowCount() {
+			return fmt.Errorf(
+				"%w: the row spans of a table have %d rows, expected %d",
+				format.ErrOtherTables,
+				actual,
+				stated.GetRowCount(),
+			)
 		}
 	}
 	return nil

@@ -28,7 +28,13 @@ func verifyParts(chunk *pb.ChunkSpec, data []byte, keyField string) error {
 	var offset int64
 	var spans []*pb.RowSpan
 	for index, claims := range ListClaims(chunk) {
-		order := &pb.DownloadOrder{Chunk: ToSpec(chunk, index), PartOffset: offset, ObjectSize: chunk.Size, PartClaims: claims, KeyField: keyField}
+		order := &pb.DownloadOrder{
+			Chunk:      ToSpec(chunk, index),
+			PartOffset: offset,
+			ObjectSize: chunk.Size,
+			PartClaims: claims,
+			KeyField:   keyField,
+		}
 		content, verifier := data[offset:offset+order.Chunk.Size], NewVerifier(order)
 		_, _ = verifier.Write(content)
 		rowIndex, err := rows.Validate(bytes.NewReader(content), order.Chunk, "")
@@ -50,11 +56,24 @@ func TestHoldersConfirmTheTablesOfAnyZIPFile(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		files := map[string]string{}
 		for index := range rapid.IntRange(1, 4).Draw(t, "tables") {
-			lines := rapid.SampledFrom([]string{"", "\ufeff", "\ufeff\n"}).Draw(t, "prefix") + string(buildRows(rapid.IntRange(0, 20).Draw(t, "rows")))
-			files[fmt.Sprintf("t%d.jsonl", index)] = strings.TrimSuffix(lines, rapid.SampledFrom([]string{"", "\n"}).Draw(t, "suffix"))
+			lines := rapid.SampledFrom(
+				[]string{"", "\ufeff", "\ufeff\n"},
+			).Draw(
+				t,
+				"prefix",
+			) + string(
+				buildRows(rapid.IntRange(0, 20).Draw(t, "rows")),
+			)
+			files[fmt.Sprintf("t%d.jsonl", index)] = strings.TrimSuffix(
+				lines,
+				rapid.SampledFrom([]string{"", "\n"}).Draw(t, "suffix"),
+			)
 		}
 		data := packTables(t, files)
-		chunk, _, err := Describe(t.Context(), newObject(data, rapid.Int64Range(1, int64(len(data))/2).Draw(t, "part size")))
+		chunk, _, err := Describe(
+			t.Context(),
+			newObject(data, rapid.Int64Range(1, int64(len(data))/2).Draw(t, "part size")),
+		)
 		require.NoError(t, err)
 		require.Len(t, chunk.Tables, len(files))
 		require.Len(t, ListClaims(chunk), len(chunk.Parts))
@@ -112,7 +131,10 @@ func TestSpanMustConsistOfWholeLines(t *testing.T) {
 
 func TestSpanIsValidatedWithTheKeyFieldOfItsTable(t *testing.T) {
 	lines := string(buildRows(100))
-	data := packTables(t, map[string]string{"Blocks.jsonl": strings.ReplaceAll(lines, `"key"`, `"number"`), "logs.jsonl": lines})
+	data := packTables(
+		t,
+		map[string]string{"Blocks.jsonl": strings.ReplaceAll(lines, `"key"`, `"number"`), "logs.jsonl": lines},
+	)
 	object := newObject(data, 5000)
 	object.KeyField = "key,Blocks=number"
 	chunk, _, err := Describe(t.Context(), object)

@@ -32,8 +32,8 @@ func writeToHashes(data []byte, hashes ...io.Writer) {
 	group.Wait()
 }
 
-// cutter computes the SHA-256 of a stream, and describes its parts. A JSON Lines table is cut before the first row whose
-// key differs from that of the first whole row after a boundary. The parts of an invalid object mean nothing.
+// cutter computes the SHA-256 of a stream, and describes its parts. A JSON Lines table is cut before the first row
+// whose key differs from that of the first whole row after a boundary. The parts of an invalid object mean nothing.
 type cutter struct {
 	chunk    *pb.ChunkSpec
 	keyField string
@@ -65,7 +65,14 @@ type cutter struct {
 
 // newCutter reads only the directory of a ZIP chunk from content.
 func newCutter(chunk *pb.ChunkSpec, content io.ReaderAt, keyField string, count int) (*cutter, error) {
-	c := &cutter{chunk: chunk, keyField: keyField, count: count, objectHash: sha256.New(), firstKey: chunk.Start, boundaryIndex: 1}
+	c := &cutter{
+		chunk:         chunk,
+		keyField:      keyField,
+		count:         count,
+		objectHash:    sha256.New(),
+		firstKey:      chunk.Start,
+		boundaryIndex: 1,
+	}
 	c.startPart()
 	if count == 0 {
 		return c, nil

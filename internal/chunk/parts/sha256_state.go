@@ -32,7 +32,12 @@ func ResumeSHA256(state []byte, byteCount int64) (hash.Hash, error) {
 		return resumed, nil
 	}
 	if expected := sha256.Size + int(byteCount%sha256.BlockSize); byteCount < 0 || len(state) != expected {
-		return nil, fmt.Errorf("the SHA-256 state at offset %d has %d bytes, expected %d", byteCount, len(state), expected)
+		return nil, fmt.Errorf(
+			"the SHA-256 state at offset %d has %d bytes, expected %d",
+			byteCount,
+			len(state),
+			expected,
+		)
 	}
 	padding := make([]byte, sha256.Size+sha256.BlockSize-len(state))
 	marshaled := binary.BigEndian.AppendUint64(slices.Concat([]byte(marshaledMagic), state, padding), uint64(byteCount))

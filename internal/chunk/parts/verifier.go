@@ -51,12 +51,27 @@ func (v *Verifier) Finish(part io.ReaderAt, index *rows.Index) error {
 	case v.stateError != nil:
 		return fmt.Errorf("%w: %w", ErrFalseClaim, v.stateError)
 	case !bytes.Equal(GetEndState(v.objectHash, end == v.order.GetObjectSize()), claims.GetEndState()):
-		return fmt.Errorf("%w: the bytes %d:%d do not lead to the stated state of the object's SHA-256", ErrFalseClaim, offset, end)
+		return fmt.Errorf(
+			"%w: the bytes %d:%d do not lead to the stated state of the object's SHA-256",
+			ErrFalseClaim,
+			offset,
+			end,
+		)
 	}
 	for _, span := range claims.GetRowSpans() {
-		defect, err := v.findDefectInSpan(span, io.NewSectionReader(part, span.GetOffset()-offset, span.GetSize()), index)
+		defect, err := v.findDefectInSpan(
+			span,
+			io.NewSectionReader(part, span.GetOffset()-offset, span.GetSize()),
+			index,
+		)
 		if defect != nil {
-			return fmt.Errorf("%w: in the bytes %d:%d, %w", ErrFalseClaim, span.GetOffset(), span.GetOffset()+span.GetSize(), defect)
+			return fmt.Errorf(
+				"%w: in the bytes %d:%d, %w",
+				ErrFalseClaim,
+				span.GetOffset(),
+				span.GetOffset()+span.GetSize(),
+				defect,
+			)
 		} else if err != nil {
 			return err
 		}
@@ -68,7 +83,12 @@ func (v *Verifier) Finish(part io.ReaderAt, index *rows.Index) error {
 func (v *Verifier) findDefectInSpan(span *pb.RowSpan, lines *io.SectionReader, index *rows.Index) (defect, err error) {
 	keys, chunkKeys := span.GetKeys(), v.order.GetPartClaims().GetChunkKeys()
 	if index == nil {
-		chunk := &pb.ChunkSpec{Start: keys.GetStart(), End: keys.GetEnd(), Size: span.GetSize(), Format: format.JSONLines}
+		chunk := &pb.ChunkSpec{
+			Start:  keys.GetStart(),
+			End:    keys.GetEnd(),
+			Size:   span.GetSize(),
+			Format: format.JSONLines,
+		}
 		keyField := format.Table{Name: span.GetTable()}.GetKeyField(v.order.GetKeyField())
 		if index, err = rows.Validate(lines, chunk, keyField); format.IsInvalid(err) {
 			return err, nil
@@ -88,7 +108,12 @@ func (v *Verifier) findDefectInSpan(span *pb.RowSpan, lines *io.SectionReader, i
 	case keys.GetEnd() < chunkKeys.GetEnd() && last[0] != '\n':
 		return errors.New("the last line continues in the next part"), nil
 	case index.RowCount != span.GetRowCount():
-		return fmt.Errorf("%w: it has %d rows, expected %d", format.ErrOtherTables, index.RowCount, span.GetRowCount()), nil
+		return fmt.Errorf(
+			"%w: it has %d rows, expected %d",
+			format.ErrOtherTables,
+			index.RowCount,
+			span.GetRowCount(),
+		), nil
 	}
 	return nil, nil
 }

@@ -11,10 +11,12 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// CompareTables returns an ErrShrink if a table of added has much fewer rows than in removed or, as JSON Lines in ZIP chunks, much
-// fewer bytes. Both lists are in key order, and have the Tables of each chunk with rows. allowsEmpty permits additions without any row.
+// CompareTables returns an ErrShrink if a table of added has much fewer rows than in removed or, as JSON Lines in ZIP
+// chunks, much fewer bytes. Both lists are in key order, and have the Tables of each chunk with rows. allowsEmpty
+// permits additions without any row.
 func CompareTables(added, removed []*pb.ChunkSpec, allowsEmpty bool) error {
-	if allowsEmpty && !slices.ContainsFunc(added, func(chunk *pb.ChunkSpec) bool { return format.HasRows(chunk.GetTables()) }) {
+	if allowsEmpty &&
+		!slices.ContainsFunc(added, func(chunk *pb.ChunkSpec) bool { return format.HasRows(chunk.GetTables()) }) {
 		return nil
 	}
 	addedBytes, addedRows := measureTables(added)
@@ -31,9 +33,15 @@ func measureTables(chunks []*pb.ChunkSpec) (jsonBytes, rowCounts tableSizes) {
 	for _, chunk := range chunks {
 		for _, table := range chunk.GetTables() {
 			name := table.GetName()
-			rowCounts[name] = append(rowCounts[name], &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: table.GetRowCount()})
+			rowCounts[name] = append(
+				rowCounts[name],
+				&pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: table.GetRowCount()},
+			)
 			if table.GetFormat() == format.JSONLines {
-				jsonBytes[name] = append(jsonBytes[name], &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: table.GetSize()})
+				jsonBytes[name] = append(
+					jsonBytes[name],
+					&pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: table.GetSize()},
+				)
 			}
 		}
 	}
@@ -47,7 +55,8 @@ func (s tableSizes) compareRows(former tableSizes) error {
 		return err
 	}
 	hasPlainChunk := s[""] != nil || former[""] != nil
-	if !hasPlainChunk && slices.ContainsFunc(slices.Collect(maps.Keys(s)), func(name string) bool { return former[name] != nil }) {
+	if !hasPlainChunk &&
+		slices.ContainsFunc(slices.Collect(maps.Keys(s)), func(name string) bool { return former[name] != nil }) {
 		return nil
 	}
 	return s.sumTables().compareTables(former.sumTables(), true)
@@ -59,7 +68,11 @@ func (s tableSizes) sumTables() tableSizes {
 	for _, chunks := range s {
 		for _, chunk := range chunks {
 			sum := sumsByStart[chunk.Start].GetSize()
-			sumsByStart[chunk.Start] = &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: sum + min(chunk.Size, math.MaxInt64-sum)}
+			sumsByStart[chunk.Start] = &pb.ChunkSpec{
+				Start: chunk.Start,
+				End:   chunk.End,
+				Size:  sum + min(chunk.Size, math.MaxInt64-sum),
+			}
 		}
 	}
 	return tableSizes{"": sortByStart(slices.Collect(maps.Values(sumsByStart)))}
@@ -74,7 +87,14 @@ func (s tableSizes) compareTables(former tableSizes, areRowCounts bool) error {
 		}
 		found, err := shrinkages[0], shrinkages[0].BuildError()
 		if areRowCounts {
-			err = fmt.Errorf("only %.0f rows would replace all %.0f rows of the keys %d:%d, so %w", found.NewBytes, found.FormerBytes, found.Start, found.End, ErrShrink)
+			err = fmt.Errorf(
+				"only %.0f rows would replace all %.0f rows of the keys %d:%d, so %w",
+				found.NewBytes,
+				found.FormerBytes,
+				found.Start,
+				found.End,
+				ErrShrink,
+			)
 		}
 		if name != "" {
 			return fmt.Errorf("table %q: %w", name, err)

@@ -9,8 +9,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// A truncated table hardly changes the size of its chunk, so a change without allow_shrink must keep the rows of each table. The
-// resolver compares the counts if all are stated or stored. Otherwise the leader obtains the others before the decision.
+// A truncated table hardly changes the size of its chunk, so a change without allow_shrink must keep the rows of each
+// table. The resolver compares the counts if all are stated or stored. Otherwise the leader obtains the others before
+// the decision.
 
 // AwaitsTableCheck reports whether the version's pb.AcceptSchema needs a comparison of ListConnectedVersions.
 func (v Version) AwaitsTableCheck() bool {
@@ -53,7 +54,11 @@ func (r *resolver) iterateStatedTables(change Change) iter.Seq2[Version, *pb.Chu
 			if len(chunk.GetTables()) == 0 {
 				continue
 			}
-			if adds := selectOverlapping(change.adds, keyRange{chunk.GetStart(), chunk.GetEnd()}); len(adds) > 0 && !yield(adds[0], chunk) {
+			if adds := selectOverlapping(
+				change.adds,
+				keyRange{chunk.GetStart(), chunk.GetEnd()},
+			); len(adds) > 0 &&
+				!yield(adds[0], chunk) {
 				return
 			}
 		}
@@ -77,7 +82,8 @@ func (v Version) ToSpecWithTables() *pb.ChunkSpec {
 	return spec
 }
 
-// compareKnownTables checks each set of connected additions that replaces tables by other bytes. If a count is unknown, it marks one of them.
+// compareKnownTables checks each set of connected additions that replaces tables by other bytes. If a count is unknown,
+// it marks one of them.
 func (c Change) compareKnownTables() error {
 	lacksTables := func(version Version) bool { return !version.HasTables() && version.Format() != formatOpaque }
 	for index := 0; index < len(c.adds); index++ {
@@ -86,14 +92,16 @@ func (c Change) compareKnownTables() error {
 			continue
 		}
 		isComparable := func(version Version) bool {
-			return format.HasSchema(version.Format()) || version.Format() == format.JSONLines && first.Format() != formatUnknown
+			return format.HasSchema(version.Format()) ||
+				version.Format() == format.JSONLines && first.Format() != formatUnknown
 		}
 		adds, removes := c.listConnected(first)
 		index += len(adds) - 1 - slices.Index(adds, first)
 		if !slices.ContainsFunc(removes, isComparable) || slices.EqualFunc(adds, removes, Version.hasContentsOf) {
 			continue
 		}
-		if first.needsTableCheck = slices.ContainsFunc(adds, lacksTables) || slices.ContainsFunc(removes, lacksTables); first.needsTableCheck {
+		if first.needsTableCheck = slices.ContainsFunc(adds, lacksTables) ||
+			slices.ContainsFunc(removes, lacksTables); first.needsTableCheck {
 			continue
 		}
 		if err := replacement.CompareTables(describeSizes(adds), describeSizes(removes), !c.needsRows); err != nil {

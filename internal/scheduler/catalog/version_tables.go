@@ -11,7 +11,8 @@ import (
 )
 
 // This file holds the stored form of a version's tables. Their names are shared by many versions: each file name, or
-// nothing for a plain chunk, followed by tableNameEnd. Each table has two varints in versionRow.packed: its rows and its size.
+// nothing for a plain chunk, followed by tableNameEnd. Each table has two varints in versionRow.packed: its rows and
+// its size.
 
 const (
 	tableNameEnd    = "/"
@@ -47,7 +48,13 @@ func (v Version) setTables(tables []*pb.TableSummary) {
 		if table.GetName() != "" {
 			names = append(names, format.Table{Name: table.GetName(), Format: table.GetFormat()}.GetFileName()...)
 		}
-		names, numbers = append(names, tableNameEnd...), varints.Append(numbers, uint64(table.GetRowCount()), uint64(table.GetSize()))
+		names, numbers = append(
+			names,
+			tableNameEnd...), varints.Append(
+			numbers,
+			uint64(table.GetRowCount()),
+			uint64(table.GetSize()),
+		)
 	}
 	_, urlSuffix := v.splitPacked()
 	common := v.getCommon()

@@ -16,7 +16,8 @@ import (
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-// This file spreads the reads of large objects over the schedulers, and keeps one's slow link to the origin from delaying changes.
+// This file spreads the reads of large objects over the schedulers, and keeps one's slow link to the origin from
+// delaying changes.
 
 const (
 	// minCheckHedgeDelay exceeds an ordinary pause of the origin or the scheduler.
@@ -84,12 +85,19 @@ func (c *Checker) checkObjectWithPeers(ctx context.Context, check objectcore.Che
 	request := &pb.HashObjectRequest{
 		Object: check.Spec, KeyField: check.KeyField, NeedsRows: check.NeedsRows, Published: check.IsPublished,
 	}
-	report := readWithPeers(ctx, c, check.Spec, computeHedgeDelay(check.Spec.GetSize()), func(ctx context.Context) (_ *pb.ObjectReport, hasFailed bool) {
-		report := c.checkObject(ctx, check)
-		return report, report.GetState() == catalog.ObjectUnchecked
-	}, func(ctx context.Context, peer api.PeerServiceClient) (*pb.ObjectReport, error) {
-		return peer.HashObject(ctx, request)
-	})
+	report := readWithPeers(
+		ctx,
+		c,
+		check.Spec,
+		computeHedgeDelay(check.Spec.GetSize()),
+		func(ctx context.Context) (_ *pb.ObjectReport, hasFailed bool) {
+			report := c.checkObject(ctx, check)
+			return report, report.GetState() == catalog.ObjectUnchecked
+		},
+		func(ctx context.Context, peer api.PeerServiceClient) (*pb.ObjectReport, error) {
+			return peer.HashObject(ctx, request)
+		},
+	)
 	report = cmp.Or(report, &pb.ObjectReport{State: catalog.ObjectUnchecked})
 	report.Version, report.Sha256Valid = check.Version, report.GetState() == catalog.ObjectVerified
 	return report
@@ -102,41 +110,56 @@ func computeHedgeDelay(byteCount int64) time.Duration {
 
 // readWithPeers repeats a read of object on each other scheduler in turn, each after delay. If
 // none succeeds, it returns the result of readLocally, or the zero value if ctx has ended before that.
-func readWithPeers[Result any](ctx context.Context, c *Checker, object *pb.ChunkSpec, delay time.Duration,
-	readLocally func(context.Context) (_ Result, hasFailed bool), askPeer func(context.Context, api.PeerServiceClient) (Result, error),
+func readWithPeers[Result any](
+	ctx context.Context,
+	c *Checker,
+	object *pb.ChunkSpec,
+	delay time.Duration,
+	readLocally func(context.Context) (_ Result, hasFailed bool),
+	askPeer func(context.Context, api.PeerServiceClient) (Result, error),
 ) (result Result) {
 	names, addresses := c.process.MemberNames, c.process.Node.GetAdvertisedAddresses()
 	firstOffset, isPreferred := c.readers.selectReader(len(names), object.GetSize())
 	defer c.readers.releaseReader(firstOffset, object.GetSize())
 	var ownResult atomic.Pointer[Result]
-	result, err := hedge.Race(ctx, len(names), delay, func(ctx context.Context, attempt int, _ func()) (zero Result, err error) {
-		offset := (firstOffset + attempt) % len(names)
-		defer func() {
-			// A peer that only shared the load is no reason to prefer its successor.
-			if attempt > 0 && (isPreferred || firstOffset == 0) && err == nil && ctx.Err() == nil {
-				c.readers.preferReader(offset)
+	result, err := hedge.Race(
+		ctx,
+		len(names),
+		delay,
+		func(ctx context.Context, attempt int, _ func()) (zero Result, err error) {
+			offset := (firstOffset + attempt) % len(names)
+			defer func() {
+				// A peer that only shared the load is no reason to prefer its successor.
+				if attempt > 0 && (isPreferred || firstOffset == 0) && err == nil && ctx.Err() == nil {
+					c.readers.preferReader(offset)
+				}
+			}()
+			if offset > 0 {
+				index, probe := (slices.Index(names, c.process.Name)+offset)%len(
+					names,
+				), &pb.ProbeOriginRequest{
+					Object: object,
+				}
+				peer := c.peers.NewPeerService(ctx, names[index], addresses[index])
+				if attempt > 0 || isPreferred {
+					// The peer's result cancels or omits the own check, whose failure would start this probe.
+					c.ObserveOriginFailure(probe)
+				} else if err = c.probePeer(ctx, peer, probe); err != nil {
+					return zero, err
+				}
+				return askPeer(ctx, peer)
 			}
-		}()
-		if offset > 0 {
-			index, probe := (slices.Index(names, c.process.Name)+offset)%len(names), &pb.ProbeOriginRequest{Object: object}
-			peer := c.peers.NewPeerService(ctx, names[index], addresses[index])
-			if attempt > 0 || isPreferred {
-				// The peer's result cancels or omits the own check, whose failure would start this probe.
-				c.ObserveOriginFailure(probe)
-			} else if err = c.probePeer(ctx, peer, probe); err != nil {
-				return zero, err
+			startedAt := time.Now()
+			own, hasFailed := readLocally(ctx)
+			ownResult.Store(&own)
+			if hasFailed && time.Since(startedAt) > c.process.GetTimeout() {
+				// Unlike a prompt refusal, a late failure suggests a lossy link.
+				return own, errors.New("the origin has failed late")
 			}
-			return askPeer(ctx, peer)
-		}
-		startedAt := time.Now()
-		own, hasFailed := readLocally(ctx)
-		ownResult.Store(&own)
-		if hasFailed && time.Since(startedAt) > c.process.GetTimeout() {
-			// Unlike a prompt refusal, a late failure suggests a lossy link.
-			return own, errors.New("the origin has failed late")
-		}
-		return own, nil
-	}, nil)
+			return own, nil
+		},
+		nil,
+	)
 	if own := ownResult.Load(); err != nil && own != nil {
 		return *own
 	}

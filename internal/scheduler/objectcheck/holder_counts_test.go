@@ -23,7 +23,12 @@ func TestCountNeedsTwoAgreeingOperators(t *testing.T) {
 		for _, answer := range test.answers {
 			answers <- answer
 		}
-		assert.Equal(t, test.expected, findAgreedCounts(t.Context(), holders, func(objectcore.Holder) rowCounts { return <-answers }), name)
+		assert.Equal(
+			t,
+			test.expected,
+			findAgreedCounts(t.Context(), holders, func(objectcore.Holder) rowCounts { return <-answers }),
+			name,
+		)
 	}
 }
 
@@ -33,7 +38,11 @@ func TestLargeReadsAreSpreadOverTheSchedulers(t *testing.T) {
 		offset, _ := readers.selectReader(3, size)
 		return offset
 	}
-	assert.Equal(t, []int{0, 1, 0, 2, 1}, []int{selectOffset(5e8), selectOffset(1e8), selectOffset(1e3), selectOffset(5e8), selectOffset(5e8)})
+	assert.Equal(
+		t,
+		[]int{0, 1, 0, 2, 1},
+		[]int{selectOffset(5e8), selectOffset(1e8), selectOffset(1e3), selectOffset(5e8), selectOffset(5e8)},
+	)
 	readers.releaseReader(2, 5e8)
 	assert.Equal(t, 2, selectOffset(5e8))
 	readers.preferReader(1)

@@ -42,7 +42,13 @@ func (c *Checker) copyObject(object origin.ObjectReader, output io.Writer, retry
 	var window []chan *bytes.Buffer
 	var nextOffset int64
 	startRange := func(buffer *bytes.Buffer) {
-		offset, length, result := nextOffset, min(parallelRangeSize, object.Size-nextOffset), make(chan *bytes.Buffer, 1)
+		offset, length, result := nextOffset, min(
+			parallelRangeSize,
+			object.Size-nextOffset,
+		), make(
+			chan *bytes.Buffer,
+			1,
+		)
 		window, nextOffset = append(window, result), offset+length
 		reads.Go(func() {
 			buffer.Reset()

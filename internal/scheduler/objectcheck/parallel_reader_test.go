@@ -40,29 +40,36 @@ func TestLargeObjectIsReadInABoundedWindowOfRanges(t *testing.T) {
 			var mutex sync.Mutex
 			var copied []byte
 			var runningCount, peakCount int
-			client := &origin.Client{HTTP: &http.Client{Transport: transportFunc(func(request *http.Request) (*http.Response, error) {
-				mutex.Lock()
-				runningCount++
-				peakCount = max(peakCount, runningCount)
-				mutex.Unlock()
-				time.Sleep(100 * time.Millisecond)
-				mutex.Lock()
-				defer mutex.Unlock()
-				runningCount--
-				recorder := httptest.NewRecorder()
-				if test.status != 0 && strings.HasPrefix(request.Header.Get("Range"), fmt.Sprint("bytes=", 2*parallelRangeSize)) {
-					recorder.WriteHeader(test.status)
-					test.status = 0
-				} else {
-					http.ServeContent(recorder, request, "", time.Time{}, bytes.NewReader(content))
-				}
-				response := recorder.Result()
-				response.Request = request
-				return response, nil
-			})}}
+			client := &origin.Client{
+				HTTP: &http.Client{Transport: transportFunc(func(request *http.Request) (*http.Response, error) {
+					mutex.Lock()
+					runningCount++
+					peakCount = max(peakCount, runningCount)
+					mutex.Unlock()
+					time.Sleep(100 * time.Millisecond)
+					mutex.Lock()
+					defer mutex.Unlock()
+					runningCount--
+					recorder := httptest.NewRecorder()
+					if test.status != 0 &&
+						strings.HasPrefix(request.Header.Get("Range"), fmt.Sprint("bytes=", 2*parallelRangeSize)) {
+						recorder.WriteHeader(test.status)
+						test.status = 0
+					} else {
+						http.ServeContent(recorder, request, "", time.Time{}, bytes.NewReader(content))
+					}
+					response := recorder.Result()
+					response.Request = request
+					return response, nil
+				})},
+			}
 			object := origin.ObjectReader{
-				Context: t.Context(), Client: client, URL: "http://origin.test/rows", Size: int64(len(content)), StallTimeout: time.Minute,
-				Progress: writerFunc(func(data []byte) (int, error) { return len(data), test.progressError }),
+				Context:      t.Context(),
+				Client:       client,
+				URL:          "http://origin.test/rows",
+				Size:         int64(len(content)),
+				StallTimeout: time.Minute,
+				Progress:     writerFunc(func(data []byte) (int, error) { return len(data), test.progressError }),
 			}
 			err := new(Checker).copyObject(object, writerFunc(func(data []byte) (int, error) {
 				copied = append(copied, data...)

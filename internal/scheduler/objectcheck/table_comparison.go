@@ -72,7 +72,12 @@ func (c *Checker) compareTables(ctx context.Context, check objectcore.Check, fil
 }
 
 // readAddedTables opens the object if file is nil.
-func (c *Checker) readAddedTables(ctx context.Context, chunk *pb.ChunkSpec, file *io.SectionReader, reportProgress func(int64) error) ([]*pb.TableSummary, error) {
+func (c *Checker) readAddedTables(
+	ctx context.Context,
+	chunk *pb.ChunkSpec,
+	file *io.SectionReader,
+	reportProgress func(int64) error,
+) ([]*pb.TableSummary, error) {
 	return c.summarizeChunk(ctx, objectcore.Reference{Spec: chunk}, reportProgress, func() ([]*pb.TableSummary, error) {
 		if file == nil {
 			object, err := c.openObject(ctx, chunk)

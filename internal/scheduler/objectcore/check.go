@@ -34,7 +34,8 @@ type Check struct {
 	// ReadsContents also requests the object's hash, root and format. If Spec has an
 	// OriginChecksum, the origin's attestation of its own checksum is enough.
 	ReadsContents bool
-	// HashTimeout, unless zero, ends the read of the contents with catalog.ObjectUnchecked, unless it has shown a wrong object.
+	// HashTimeout, unless zero, ends the read of the contents with catalog.ObjectUnchecked, unless it has shown a wrong
+	// object.
 	HashTimeout time.Duration
 	// AcceptsOriginSHA256 lets the origin attest the SHA-256 of a reverted object, which has no OriginChecksum.
 	AcceptsOriginSHA256 bool
@@ -55,7 +56,8 @@ type Check struct {
 	// References are objects of visible versions on the same host, and Siblings those of
 	// the same change. If the origin refuses them all, its refusal says nothing about this object.
 	References, Siblings []*pb.ChunkSpec
-	// Holders is empty unless the version is visible without a root. If the check fails, one of their copies supplies the root.
+	// Holders is empty unless the version is visible without a root. If the check fails, one of their copies supplies
+	// the root.
 	Holders []Holder
 }
 

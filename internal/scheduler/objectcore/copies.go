@@ -31,7 +31,10 @@ func ListCopies(version placement.Version) []Copy {
 			if worker.IsConnected() {
 				copies = &connected
 			}
-			*copies = append(*copies, Copy{describeHolder(worker), held.ID(), proof.Root(held.RootBytes()), offset, held.Size()})
+			*copies = append(
+				*copies,
+				Copy{describeHolder(worker), held.ID(), proof.Root(held.RootBytes()), offset, held.Size()},
+			)
 		}
 	}
 	addCopies(version, 0)

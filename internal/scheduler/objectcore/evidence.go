@@ -17,14 +17,19 @@ const minRefusedOperators = 2
 // keep its change pending, or its repair failing without a warning.
 func (t *Tracker) ReceiveDownloadFailures(worker placement.Worker, failures []*pb.DownloadFailure) {
 	for _, failure := range failures {
-		if replica := t.findReplica(worker, failure.GetVersion()); replica.IsZero() || replica.State() != placement.Assigned {
+		if replica := t.findReplica(
+			worker,
+			failure.GetVersion(),
+		); replica.IsZero() ||
+			replica.State() != placement.Assigned {
 			continue
 		}
 		version := t.state.Version(failure.GetVersion()).GetWhole()
 		switch {
 		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT && version.Phase() == catalog.Visible:
 			t.recordSuspicion(version)
-		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT, failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS:
+		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT,
+			failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS:
 			task := t.getTask(version)
 			t.addOperator(task, &task.refusedOperators, worker)
 			if failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT && version.HasParts() {
@@ -38,7 +43,8 @@ func (t *Tracker) ReceiveDownloadFailures(worker placement.Worker, failures []*p
 func (t *Tracker) ReceiveSuspectObjects(worker placement.Worker, versionIDs []uint64) {
 	for _, id := range versionIDs {
 		replica := t.findReplica(worker, id)
-		if !replica.IsZero() && (replica.State() == placement.Assigned || t.state.GetCommitAge(replica.Since()) < t.state.Settings().SilenceTimeout()) {
+		if !replica.IsZero() &&
+			(replica.State() == placement.Assigned || t.state.GetCommitAge(replica.Since()) < t.state.Settings().SilenceTimeout()) {
 			t.recordSuspicion(t.state.Version(id).GetWhole())
 		}
 	}
@@ -72,5 +78,6 @@ func (task *objectTask) reliesOnPartClaims() bool {
 
 func (task *objectTask) isWidelyRefused() bool {
 	operatorCount := task.version.CountOperators(func(placement.Replica) bool { return true })
-	return len(task.refusedOperators) >= min(max(operatorCount, 1), minRefusedOperators) && task.version.CountEligible(placement.Confirmed) == 0
+	return len(task.refusedOperators) >= min(max(operatorCount, 1), minRefusedOperators) &&
+		task.version.CountEligible(placement.Confirmed) == 0
 }

@@ -14,7 +14,14 @@ func requirePartHashes(version placement.Version, spec *pb.ChunkSpec) {
 		spec.OriginChecksum = 0
 	}
 	addPart := func(size int64, digest []byte, claims *pb.PartClaims) {
-		spec.Parts = append(spec.Parts, &pb.ChunkPart{Size: size, Sha256: hex.EncodeToString(digest), Sha256State: hex.EncodeToString(claims.GetEndState())})
+		spec.Parts = append(
+			spec.Parts,
+			&pb.ChunkPart{
+				Size:        size,
+				Sha256:      hex.EncodeToString(digest),
+				Sha256State: hex.EncodeToString(claims.GetEndState()),
+			},
+		)
 	}
 	for _, part := range version.PartSpecs() {
 		addPart(part.GetSize(), part.GetSha256(), part.GetDetails().GetPartClaims())

@@ -26,8 +26,13 @@ const minRefusalCycles = 30
 // minInconclusiveCycles replaces it if the host has no visible object, which would tell a missing one from an outage.
 const minInconclusiveCycles = 1800
 
-// ReceiveReport takes ownership of the report for a live version. It returns whether the next step would start another check, or fail a change.
-func (t *Tracker) ReceiveReport(version placement.Version, report *pb.ObjectReport, now time.Duration) (needsCycle bool) {
+// ReceiveReport takes ownership of the report for a live version. It returns whether the next step would start another
+// check, or fail a change.
+func (t *Tracker) ReceiveReport(
+	version placement.Version,
+	report *pb.ObjectReport,
+	now time.Duration,
+) (needsCycle bool) {
 	task := t.getTask(version)
 	task.report, task.lastError, task.isReportedWrong, task.isAwaited = report, report.GetError(), false, false
 	t.markDirty(task)
@@ -101,7 +106,14 @@ func (t *Tracker) addResult(step *planner.Step, version placement.Version, repor
 	}
 	hasFalseRoot := result == catalog.ObjectVerified && version.HasOtherRoot(report.GetRoot())
 	if hasFalseRoot {
-		step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID(), Root: report.GetRoot(), Format: version.Format()})
+		step.Add(
+			&pb.Operation{
+				Kind:    placement.OpSetRoot,
+				Version: version.ID(),
+				Root:    report.GetRoot(),
+				Format:  version.Format(),
+			},
+		)
 	}
 	isHashed := result == catalog.ObjectVerified || version.Phase() == catalog.Visible && len(report.GetRoot()) > 0
 	needsRoot := version.NeedsRoot() && (isHashed || result == catalog.ObjectPresent && version.HasRoot())
@@ -119,7 +131,13 @@ func (t *Tracker) addResult(step *planner.Step, version placement.Version, repor
 		if result == catalog.ObjectPresent && version.Object() == catalog.ObjectUnchecked {
 			// The object may have been overwritten since a former version's check. Unlike
 			// an unchecked one, an adopted object does not inherit that, and is hashed once it is visible.
-			step.Add(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: catalog.ObjectAdopted})
+			step.Add(
+				&pb.Operation{
+					Kind:        placement.OpSetObjectState,
+					Version:     version.ID(),
+					ObjectState: catalog.ObjectAdopted,
+				},
+			)
 		}
 		step.Add(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: result})
 		return true
@@ -173,5 +191,9 @@ func (t *Tracker) ExplainUnreadableObject() string {
 	if oldest.IsZero() {
 		return ""
 	}
-	return fmt.Sprintf("change %d stays pending until its object is readable, or it is cancelled: %s", oldest.Change().ID(), t.tasks[oldest].lastError)
+	return fmt.Sprintf(
+		"change %d stays pending until its object is readable, or it is cancelled: %s",
+		oldest.Change().ID(),
+		t.tasks[oldest].lastError,
+	)
 }

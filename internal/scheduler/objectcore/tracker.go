@@ -1,4 +1,5 @@
-// Package objectcore decides which objects the schedulers read in the origin, and turns the results into operations. It has no I/O or clock.
+// Package objectcore decides which objects the schedulers read in the origin, and turns the results into operations. It
+// has no I/O or clock.
 //
 // Holders confirm the hashes and row counts of most changes. A scheduler checks an object that no worker may ever read
 // because they patch, link or adopt its version, one that workers are refused or find wrong, one without a root, and
@@ -96,13 +97,16 @@ func (t *Tracker) popTask(kind checkKind) (task *objectTask) {
 
 // ObserveVersion follows every change of a version.
 func (t *Tracker) ObserveVersion(version placement.Version) {
-	if t.tasks[version] != nil || version.IsLive() && (version.Object() != catalog.ObjectVerified || version.NeedsRoot() || version.AwaitsSchemaCheck() || mayNeedValidation(version)) {
+	if t.tasks[version] != nil ||
+		version.IsLive() &&
+			(version.Object() != catalog.ObjectVerified || version.NeedsRoot() || version.AwaitsSchemaCheck() || mayNeedValidation(version)) {
 		t.markDirty(t.getTask(version))
 	}
 }
 
-// A revert or restore of up to maxHashedUndoBytes waits up to undoHashTimeout for the hashes of its imported objects, which
-// may have been overwritten since a former version's check. Wrong rows may be visible meanwhile, so the other hashes follow its publication.
+// A revert or restore of up to maxHashedUndoBytes waits up to undoHashTimeout for the hashes of its imported objects,
+// which may have been overwritten since a former version's check. Wrong rows may be visible meanwhile, so the other
+// hashes follow its publication.
 const (
 	maxHashedUndoBytes = 1 << 30
 	undoHashTimeout    = 5 * time.Second
@@ -111,7 +115,8 @@ const (
 // getUndoHashTimeout returns the rest of undoHashTimeout, or zero if the task has no such hash.
 func (t *Tracker) getUndoHashTimeout(task *objectTask) time.Duration {
 	version := task.version
-	isSmallUndo := version.Phase() == catalog.Pending && version.HasPublishedBytes() && version.Change().AddedBytes() <= maxHashedUndoBytes
+	isSmallUndo := version.Phase() == catalog.Pending && version.HasPublishedBytes() &&
+		version.Change().AddedBytes() <= maxHashedUndoBytes
 	if !isSmallUndo || version.Object() != catalog.ObjectUnchecked || t.needsPendingContents(task) {
 		return 0
 	}
@@ -120,20 +125,24 @@ func (t *Tracker) getUndoHashTimeout(task *objectTask) time.Duration {
 
 // needsObjectHash does not let a former version's check stand for an object that a correction has overwritten.
 func (t *Tracker) needsObjectHash(version placement.Version) bool {
-	return t.state.NeedsObjectHash(version) || version.Object() == catalog.ObjectUnchecked && version.ReplacesOtherBytesAtItsURL()
+	return t.state.NeedsObjectHash(version) ||
+		version.Object() == catalog.ObjectUnchecked && version.ReplacesOtherBytesAtItsURL()
 }
 
 func (t *Tracker) needsPendingContents(task *objectTask) bool {
 	version := task.version
-	return version.Phase() == catalog.Pending && (!version.HasRoot() || t.needsObjectHash(version) || task.listMissingValidations(t.state)&validationOfSHA256 != 0)
+	return version.Phase() == catalog.Pending &&
+		(!version.HasRoot() || t.needsObjectHash(version) || task.listMissingValidations(t.state)&validationOfSHA256 != 0)
 }
 
 func (t *Tracker) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
 	needsRoot := version.NeedsRoot()
 	missing := task.listMissingValidations(t.state)
-	isLongCount := missing&validationOfFooters != 0 && version.NeedsRowCheck() && version.Format() != format.Parquet && version.Size() > maxShortReadBytes
-	readsWholeObject := t.needsPendingContents(task) || missing&validationOfJSONTables != 0 && !hasRowSpans(version) || isLongCount
+	isLongCount := missing&validationOfFooters != 0 && version.NeedsRowCheck() && version.Format() != format.Parquet &&
+		version.Size() > maxShortReadBytes
+	readsWholeObject := t.needsPendingContents(task) || missing&validationOfJSONTables != 0 && !hasRowSpans(version) ||
+		isLongCount
 	switch {
 	case readsWholeObject && version.Change().IsBulk():
 		return checkBulkContents

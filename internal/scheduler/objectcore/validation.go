@@ -17,11 +17,14 @@ import (
 type validations uint8
 
 const (
-	// validationOfFooters covers the keys, the rows and the schema of a Parquet or ZIP chunk, and the row count of a JSON Lines correction.
+	// validationOfFooters covers the keys, the rows and the schema of a Parquet or ZIP chunk, and the row count of a
+	// JSON Lines correction.
 	validationOfFooters validations = 1 << iota
-	// validationOfJSONTables covers the JSON Lines tables of a ZIP chunk in parts, by their row spans or else by a read.
+	// validationOfJSONTables covers the JSON Lines tables of a ZIP chunk in parts, by their row spans or else by a
+	// read.
 	validationOfJSONTables
-	// validationOfSHA256 replaces holders that have only parts, unless they confirm its states in bytes from the origin.
+	// validationOfSHA256 replaces holders that have only parts, unless they confirm its states in bytes from the
+	// origin.
 	validationOfSHA256
 )
 
@@ -57,7 +60,16 @@ type Reference struct {
 // DescribeReferences returns values that need no lock.
 func DescribeReferences(versions []catalog.Version) (references []Reference) {
 	for _, version := range versions {
-		references = append(references, Reference{version.ToSpecWithTables(), version.ID(), version.SchemaHash(), version.Object() == catalog.ObjectWrong, version.Phase() == catalog.Pending})
+		references = append(
+			references,
+			Reference{
+				version.ToSpecWithTables(),
+				version.ID(),
+				version.SchemaHash(),
+				version.Object() == catalog.ObjectWrong,
+				version.Phase() == catalog.Pending,
+			},
+		)
 	}
 	return references
 }
@@ -65,7 +77,11 @@ func DescribeReferences(versions []catalog.Version) (references []Reference) {
 // RequireSchema sets ComparesSchema and its references, for an addition of [start, end). See SelectSchemaReferences.
 func (c *TableCheck) RequireSchema(dataset catalog.Dataset, start, end int64, followsAddition bool) {
 	references := dataset.SelectSchemaReferences(start, end, followsAddition)
-	c.ComparesSchema, c.RemovedSchemas, c.NeighborSchemas = true, DescribeReferences(references.Removed), DescribeReferences(references.Neighbors)
+	c.ComparesSchema, c.RemovedSchemas, c.NeighborSchemas = true, DescribeReferences(
+		references.Removed,
+	), DescribeReferences(
+		references.Neighbors,
+	)
 }
 
 // confirmEqualHashes is RequireSchema for a version that the catalog has accepted by its hash. For a
@@ -75,7 +91,10 @@ func (c *TableCheck) confirmEqualHashes(references catalog.SchemaReferences, has
 		return
 	}
 	c.ComparesSchema = true
-	c.RemovedSchemas = slices.DeleteFunc(DescribeReferences(references.Removed), func(reference Reference) bool { return reference.SchemaHash != hash })
+	c.RemovedSchemas = slices.DeleteFunc(
+		DescribeReferences(references.Removed),
+		func(reference Reference) bool { return reference.SchemaHash != hash },
+	)
 	c.NeighborSchemas = DescribeReferences(references.Neighbors)
 }
 
@@ -85,7 +104,11 @@ func (t *Tracker) describeTableCheck(task *objectTask) *TableCheck {
 	if missing == 0 && !version.AwaitsSchemaCheck() || version.NeedsRoot() {
 		return nil
 	}
-	check := &TableCheck{ValidatesKeys: !version.WasVisible(), ReadsJSONTables: missing&validationOfJSONTables != 0, StatedSchemaHash: version.SchemaHash()}
+	check := &TableCheck{
+		ValidatesKeys:    !version.WasVisible(),
+		ReadsJSONTables:  missing&validationOfJSONTables != 0,
+		StatedSchemaHash: version.SchemaHash(),
+	}
 	if hasRowSpans(version) {
 		check.ReadsJSONTables, check.ChecksRowSpans, check.RowSpans = false, true, version.ListRowSpans()
 	}
@@ -108,7 +131,8 @@ func hasRowSpans(version placement.Version) bool {
 }
 
 func mayNeedValidation(version placement.Version) bool {
-	return version.Phase() == catalog.Pending && (version.HasParts() || format.HasSchema(version.Format()) || version.NeedsRowCheck())
+	return version.Phase() == catalog.Pending &&
+		(version.HasParts() || format.HasSchema(version.Format()) || version.NeedsRowCheck())
 }
 
 func (task *objectTask) listMissingValidations(state *placement.State) (needed validations) {
@@ -116,14 +140,19 @@ func (task *objectTask) listMissingValidations(state *placement.State) (needed v
 	if version.Phase() != catalog.Pending || version.Change().IsDecided() {
 		return 0
 	}
-	if version.HasParts() && !version.HasPublishedBytes() && (!task.reliesOnPartClaims() || !state.ArePartsReadFromObject(version)) {
+	if version.HasParts() && !version.HasPublishedBytes() &&
+		(!task.reliesOnPartClaims() || !state.ArePartsReadFromObject(version)) {
 		needed |= validationOfSHA256
 	}
 	if version.Format() == format.JSONLines && version.NeedsRowCheck() {
 		needed |= validationOfFooters
 	}
 	// The step that records a detected format can also decide the change.
-	if chunkFormat := cmp.Or(version.Format(), task.report.GetFormat()); format.HasSchema(chunkFormat) && !version.WasVisible() {
+	if chunkFormat := cmp.Or(
+		version.Format(),
+		task.report.GetFormat(),
+	); format.HasSchema(chunkFormat) &&
+		!version.WasVisible() {
 		needed |= validationOfFooters
 		if chunkFormat == format.Zip && version.HasParts() {
 			needed |= validationOfJSONTables

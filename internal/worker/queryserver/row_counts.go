@@ -11,7 +11,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// serveRowCounts spares the leader the read of a version whose counts the catalog lacks. A copy without a row index must be a ZIP chunk.
+// serveRowCounts spares the leader the read of a version whose counts the catalog lacks. A copy without a row index
+// must be a ZIP chunk.
 func serveRowCounts(response *response, pin *chunkstore.Pin) (err error) {
 	counts := &pb.CountRowsResponse{}
 	if index := pin.Index(); index != nil {
