@@ -53,7 +53,7 @@ func (c *RowCounter) GetCounts() map[string]int64 {
 func CountJSONRows(file *io.SectionReader, format pb.ChunkFormat) (map[string]int64, error) {
 	counter, err := NewRowCounter(file, format)
 	if err == nil && len(counter.tables) > 0 {
-		_, err = io.CopyBuffer(counter, io.NewSectionReader(file, 0, file.Size()), make([]byte, min(file.Size(), contentBlockSize)))
+		_, err = io.CopyBuffer(counter, io.NewSectionReader(file, 0, file.Size()), make([]byte, min(file.Size()+1, contentBlockSize)))
 	}
 	return counter.GetCounts(), err
 }
