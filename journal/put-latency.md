@@ -38,4 +38,4 @@ The hash still comes first, but nothing else does. For a file of 8 MiB or more, 
 
 That costs a second SHA-256 pass, whose result is compared with the first. The validation starts after the hash, so that the hash has every core of a small machine.
 
-On three sites at 1 Gbit/s, `chunk put` of an edit went from 5.5 to 5.0 s, of which the transfer is 4.1 s. The first uploaded byte waits for the hash and one `CreateUpload`; that time was not measured by itself.
+On three sites at 1 Gbit/s, `chunk put` of an edit went from 5.5 s to between 5.0 and 5.2 s on a busier machine, of which the transfer is 4.1 s. The first uploaded byte waits for the hash and one `CreateUpload`; that time was not measured by itself.
