@@ -38,10 +38,6 @@ func (c *checker) getBaseBounds(j *job, slots slotRange) (lowest, highest uint64
 			}
 			lowest, highest = min(lowest, w.change.visibleFrom), max(highest, w.change.visibleFrom)
 		}
-		if c.IsUpgrade {
-			// A leader of v0.3.0 checks only the versions.
-			highest = j.Base
-		}
 		return lowest, highest
 	default:
 		return j.Base, j.Base

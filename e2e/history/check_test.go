@@ -137,27 +137,15 @@ func (c *checker) isUnavoidable(r read, fromKey, toKey int) bool {
 // isUnavoidableWithAHolder is isUnavoidable for a read whose chunks are known to have intact holders.
 func (c *checker) isUnavoidableWithAHolder(r read) bool {
 	if r.Failure == "stale_snapshot" {
-		// Workers of v0.3.0 refuse a replaced version to a stale gateway of that release.
-		isRefusedByWorkers := r.IsReleased && r.IsStale && c.mayReadReplacedVersion(r)
-		return (!r.AllowStale || isRefusedByWorkers) && c.mayHaveLostLease(r)
+		return !r.AllowStale && c.mayHaveLostLease(r)
 	}
 	return slices.ContainsFunc(c.Faults, func(f fault) bool {
-		if f.Name == faultWithoutWorkers && !r.IsReleased && !c.hasSchedulerFault(r.interval) {
+		if f.Name == faultWithoutWorkers && !c.hasSchedulerFault(r.interval) {
 			// A scheduler forwards the reads.
 			return false
 		}
 		return f.Target == r.Gateway && f.Name != faultWithoutSchedulers && f.overlaps(r.interval)
 	})
-}
-
-// mayReadReplacedVersion is true for a read that records no slots.
-func (c *checker) mayReadReplacedVersion(r read) bool {
-	for _, other := range c.changes {
-		if other.altersChunks() && other.slots.overlaps(r.Slots) && other.visibleFrom > r.Snapshot && other.lifetime.Start < r.End {
-			return true
-		}
-	}
-	return r.Slots == slotRange{}
 }
 
 func (c *checker) hasSchedulerFault(period interval) bool {
@@ -182,7 +170,7 @@ func (c *checker) mayHaveLostLease(r read) bool {
 }
 
 func (c *checker) delaysRenewal(f fault, gateway string) bool {
-	return f.Target == gateway && f.Name != faultWithoutWorkers || f.Target == roleScheduler && (f.Name != "archive-outage" || c.lacksUpgradedMajority(f))
+	return f.Target == gateway && f.Name != faultWithoutWorkers || f.Target == roleScheduler && f.Name != "archive-outage"
 }
 
 // mayPreventRenewal reports whether a fault during period may have kept new snapshots from gateway.

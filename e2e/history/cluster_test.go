@@ -113,7 +113,7 @@ func (c *cluster) createWorkers() []*node {
 	workers := c.createNodes(roleWorker, len(capacities))
 	for index, worker := range workers {
 		worker.capacityBytes = capacities[index]
-		if index%3 == 1 && c.upgradeProgram == "" {
+		if index%3 == 1 {
 			worker.name += invitedSuffix
 		}
 	}

@@ -302,7 +302,7 @@ func (c *cluster) injectNodeFault(n *node, name string) {
 		defer c.startPartition(isolateFromRole(n.name, roleWorker))()
 		sleepFor(c.ctx, graceWindow)
 		c.waitUntil(n.name+" reads by a detour", func() bool {
-			return n.isReleased.Load() || c.queryGateway(n, slotRange{0, 1}, false, true).Failure == ""
+			return c.queryGateway(n, slotRange{0, 1}, false, true).Failure == ""
 		})
 	case faultBrokenEngine:
 		defer n.breakEngine()()

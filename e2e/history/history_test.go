@@ -123,7 +123,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	if c.upgradeProgram != "" {
 		c.publishCorrection()
 		c.waitForGateways()
-		c.upgradeSchedulers(random)
+		c.upgradeNodes(random)
 	}
 	c.publishCorrection()
 	if c.hasRewrites {

@@ -42,8 +42,6 @@ type node struct {
 	hasBrokenEngine atomic.Bool
 	// isForging makes the proxy alter a worker's answers on new connections.
 	isForging atomic.Bool
-	// isReleased holds until the first restart of a gateway of v0.3.0.
-	isReleased atomic.Bool
 	// connections has a net.Conn key for each connection that the proxy has accepted, and for each of a worker's sessions with relays.
 	connections sync.Map
 }
@@ -57,7 +55,6 @@ func (c *cluster) startNodes(nodes ...*node) {
 			c.copyDirectory(filepath.Join(c.directory, "pki", n.name), n.getPath("disk/credentials"))
 		}
 		c.setClockStep(n, 0)
-		n.isReleased.Store(false)
 		log, err := os.OpenFile(filepath.Join(c.logDirectory, n.name+".log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		c.checkError(err)
 		n.process = exec.CommandContext(c.ctx, n.program, strings.Fields(fmt.Sprintf("%s --data-dir %s --listen %s --metrics-listen %s %s",

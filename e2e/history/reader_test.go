@@ -19,9 +19,6 @@ import (
 // sendQuery fills r with the outcome of a request for path, and returns the answer, or the received part of an aborted one.
 func (c *cluster) sendQuery(r *read, gateway *node, path string) []byte {
 	r.Gateway, r.Start = gateway.name, c.getTime()
-	if gateway.isReleased.Load() {
-		path = removeAllowStale(r, path)
-	}
 	response, body, err := c.sendRequest("http://"+gateway.listenAddress+path, r.ByteRange, r.EngineQuery)
 	r.entityTag = response.Header.Get("ETag")
 	r.End, r.IsStale = c.getTime(), response.Header.Get("Chunksched-Stale") == "true"

@@ -178,8 +178,6 @@ type read struct {
 	Slots                          slotRange
 	IsListing, AllowStale, IsStale bool
 	Snapshot                       uint64
-	// IsReleased means that the gateway ran v0.3.0.
-	IsReleased bool `json:",omitempty"`
 	// Failure is the problem code or the transport's error, and empty for a complete answer.
 	Failure, Detail string
 	// SlotHashes has the SHA-256 of the rows of each slot. Together they cover every byte of the answer.
@@ -229,8 +227,6 @@ type idleDownload struct {
 }
 
 type history struct {
-	// IsUpgrade means that each worker ran v0.3.0 until its first restart.
-	IsUpgrade bool
 	// Jobs[i] has the ID i+1.
 	Jobs                         []*job
 	Attempts                     []attempt

@@ -18,7 +18,7 @@ func (c *cluster) runSnapshotReader(ctx context.Context, random *rand.Rand) {
 			listings = append(listings, listing)
 		}
 		listings = slices.DeleteFunc(listings, func(r read) bool { return c.getTime() > r.Start+maxQueryDuration })
-		if gateway := chooseElement(random, c.gateways); len(listings) > 0 && !gateway.isReleased.Load() {
+		if gateway := chooseElement(random, c.gateways); len(listings) > 0 {
 			listing := chooseElement(random, listings)
 			r := snapshotRead{Read: read{Slots: c.drawSlots(random), IsListing: random.IntN(2) == 0, AllowStale: true}, Requested: listing.Snapshot, ListedAt: listing.Start}
 			c.readEvents(&r.Read, gateway, fmt.Sprint("&snapshot=", r.Requested))

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,9 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isUpgradeSelected = flag.Bool("upgrade", false, "also check histories that start with a rolling upgrade from v0.3.0")
+var isUpgradeSelected = flag.Bool("upgrade", false, "also check histories that start with a rolling upgrade from v0.5.0")
 
-// Workers and gateways of the release go on running, and each is upgraded by its first restart.
 func TestHistoryOfARollingUpgradeKeepsPromises(t *testing.T) {
 	if !*isUpgradeSelected {
 		t.Skip("needs -upgrade")
@@ -31,7 +29,7 @@ func TestHistoryOfARollingUpgradeKeepsPromises(t *testing.T) {
 func buildRelease(t *testing.T) string {
 	directory := t.TempDir()
 	for _, arguments := range [][]string{
-		{"tar", "-xzf", "../testdata/release-43b8777.tar.gz", "-C", directory},
+		{"tar", "-xzf", "../testdata/release-34961988.tar.gz", "-C", directory},
 		{"go", "build", "-C", directory, "-buildvcs=false", "-trimpath", "./cmd/chunksched"},
 	} {
 		output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput()
@@ -40,39 +38,47 @@ func buildRelease(t *testing.T) string {
 	return filepath.Join(directory, "chunksched")
 }
 
-// upgradeSchedulers follows docs/deployment.md, under queries and the release's corrections.
-func (c *cluster) upgradeSchedulers(random *rand.Rand) {
-	c.history.IsUpgrade = true
+// upgradeNodes follows docs/deployment.md, under queries and the release's corrections.
+func (c *cluster) upgradeNodes(random *rand.Rand) {
 	var readers sync.WaitGroup
 	ctx, stopReaders := context.WithCancel(c.ctx)
 	for _, gateway := range c.gateways {
 		forked := rand.New(rand.NewPCG(random.Uint64(), 0))
-		gateway.isReleased.Store(true)
 		readers.Go(func() { c.runReader(ctx, forked, gateway, true) })
 	}
-	for _, n := range c.listNodes() {
-		n.program = c.upgradeProgram
+	replaceNodes := func(nodes ...*node) {
+		c.killNodes(nodes...)
+		for _, n := range nodes {
+			n.program = c.upgradeProgram
+		}
+		c.startNodes(nodes...)
 	}
-	leader := c.findLeader()
-	leaderIndex := slices.IndexFunc(c.schedulers, func(n *node) bool { return n.name == leader })
-	for _, n := range slices.Concat(c.origins, c.schedulers[leaderIndex+1:], c.schedulers[:leaderIndex+1]) {
-		c.publishCorrection()
-		c.recordFault("upgraded", roleScheduler, func() {
-			c.killNodes(n)
-			c.startNodes(n)
-			if n.name == leader {
-				c.interruptConversion(random)
-			}
+	for _, n := range slices.Concat(c.origins, c.workers) {
+		c.recordFault(faultKilled, n.name, func() {
+			replaceNodes(n)
 			c.waitUntilReady(n)
-			c.waitForSchedulers()
 		})
+		c.publishCorrection()
 	}
+	c.recordFault("upgraded", roleScheduler, func() {
+		replaceNodes(c.schedulers...)
+		c.interruptConversion(random)
+		c.waitUntilReady(c.schedulers...)
+		c.waitForSchedulers()
+		// No lease of the release's gateways is renewed until here.
+		for _, gateway := range c.gateways {
+			c.recordFault(faultKilled, gateway.name, func() {
+				replaceNodes(gateway)
+				c.waitUntilReady(gateway)
+			})
+		}
+	})
 	stopReaders()
 	readers.Wait()
-	c.program, c.hasPreconditions = c.upgradeProgram, true
+	c.program = c.upgradeProgram
 }
 
-// interruptConversion crashes schedulers while the first upgraded leader converts the state and creates the archive.
+// interruptConversion crashes schedulers while the first upgraded leader converts the state.
 func (c *cluster) interruptConversion(random *rand.Rand) {
 	for range random.IntN(4) {
 		c.sleepUpTo(random, 700*time.Millisecond)
@@ -80,26 +86,4 @@ func (c *cluster) interruptConversion(random *rand.Rand) {
 		c.killNodes(crashed...)
 		c.startNodes(crashed...)
 	}
-}
-
-// removeAllowStale adapts a query to a gateway of v0.3.0, which has no such parameter, and always allows stale answers.
-func removeAllowStale(r *read, path string) string {
-	r.AllowStale, r.IsReleased = true, true
-	return strings.NewReplacer("&allow_stale=true", "", "&allow_stale=false", "", "?allow_stale=true", "").Replace(path)
-}
-
-// lacksUpgradedMajority reports whether too few workers can confirm a leader during outage. Those of v0.3.0 cannot.
-func (c *checker) lacksUpgradedMajority(outage fault) bool {
-	upgraded := map[string]bool{}
-	for _, f := range c.Faults {
-		if strings.HasPrefix(f.Target, roleWorker) && f.End < outage.Start && slices.Contains([]string{faultKilled, faultDead, faultEmptied, faultRolledBack}, f.Name) {
-			upgraded[f.Target] = true
-		}
-	}
-	for _, f := range c.Faults {
-		if f.Name != faultBrokenEngine && f.overlaps(outage.interval) {
-			delete(upgraded, f.Target)
-		}
-	}
-	return c.IsUpgrade && 2*len(upgraded) <= workerCount
 }

@@ -113,7 +113,7 @@ func (p *plan) create(hosts []string) error {
 }
 
 // placeNodes gives ten hosts the origin, three pairs of a scheduler and a gateway, and six
-// operators of two workers. Fewer hosts are reused in turn. The order is that of an upgrade.
+// operators of two workers. Fewer hosts are reused in turn.
 func (p *plan) placeNodes(hosts []string) {
 	// The ports are below those that `dev` and the tests reserve.
 	firstPort := 3000 + 100*int(p.Seed%70)
@@ -133,22 +133,22 @@ func (p *plan) placeNodes(hosts []string) {
 	addNodes("worker", 2*operatorCount, 4, operatorCount)
 }
 
-// scheduleUpgrade follows the documented order for an odd seed, and the reverse for an even one.
+// scheduleUpgrade follows the documented order, with the three schedulers together.
 func (p *plan) scheduleUpgrade() {
 	p.UpgradeEnd = warmupDuration
-	order := slices.All(p.Nodes)
-	if p.Seed%2 == 0 {
-		order = slices.Backward(p.Nodes)
-	}
-	for index, n := range order {
-		p.Nodes[index].UpgradeAt = p.UpgradeEnd
-		p.Faults = append(p.Faults, fault{n.Name, "terminate", p.UpgradeEnd, 0})
-		p.UpgradeEnd += 3 * time.Second
-		if n.Role != "worker" {
-			p.UpgradeEnd += 4 * time.Second
+	for _, role := range []string{"origin", "worker", "scheduler", "gateway"} {
+		for index, n := range p.Nodes {
+			if n.Role != role {
+				continue
+			}
+			p.Nodes[index].UpgradeAt = p.UpgradeEnd
+			p.Faults = append(p.Faults, fault{n.Name, "terminate", p.UpgradeEnd, 0})
+			if role != "scheduler" {
+				p.UpgradeEnd += 3 * time.Second
+			}
 		}
+		p.UpgradeEnd += 7 * time.Second
 	}
-	p.UpgradeEnd += 10 * time.Second
 }
 
 var workerFaultKinds = []string{

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 )
 
@@ -35,9 +34,4 @@ func readRangeAfterRefusals(t *testing.T, status int, refusalCount int64) (hasRe
 
 func TestOverloadedWorkersCauseNoDownloadOfALargeZipTable(t *testing.T) {
 	assert.False(t, readRangeAfterRefusals(t, workerapi.StatusOverloaded, 3), "the range needs the whole table")
-}
-
-func TestRangeOfALargeZipTableNeedsNoDownloadFromWorkersOfTheRelease(t *testing.T) {
-	testenv.ExpectFailure(t, "the range needs the whole table")
-	assert.False(t, readRangeAfterRefusals(t, http.StatusBadRequest, 3), "the range needs the whole table")
 }

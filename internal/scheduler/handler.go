@@ -86,7 +86,7 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	// These take the revocations from the archive.
 	mux.Handle(api.SchedulerServiceAuthorizeRecoveryProcedure, apiHandler)
 	mux.Handle(api.SchedulerServiceDeclareCopyProcedure, apiHandler)
-	mux.Handle("/healthz", pki.AnnounceClock(monitoringMux))
+	mux.Handle("/healthz", s.process.Credentials.AnnounceClock(monitoringMux))
 	mux.Handle("/readyz", monitoringMux)
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
 	readyServices := s.requireReady(services)

@@ -14,6 +14,6 @@
 
 **A regression of that fix,** found by an independent tester (a model) of the operator's tools. The majority was one of the addresses. With one address, as for a proxy, one scheduler's clock decided: credentials with `--ttl 3s` lasted 20 h. Two different schedulers must now answer. `TestOneSchedulerBehindAllAddressesDecidesNoClusterTime` shows it. `TestTokenCreatedWithASlowClockLastsItsLifetime` had relied on one address, and now has two. `TestLifetimeOfClientCredentialsStartsByTheSchedulersClocks` covers the command for a publisher and an administrator.
 
-**Open.** With one address the local clock decides, as in v0.4.0: two clocks that differ do not show which is wrong. A scheduler could announce its median in a further header, which was not attempted. `TestSlowLocalClockWithOneAddressDecidesNoClusterTime` has the former input of the test above, and is expected to fail.
+**One address.** Two clocks that differ do not show which is wrong, so the local one decided. A scheduler that has read both peers' clocks now announces their median with its own, in a further header. `TestSlowLocalClockWithOneAddressDecidesNoClusterTime` and `TestWrongSchedulerAtTheOnlyAddressAnnouncesTheMedian` show it. The local clock still decides if that scheduler has not reached both peers since its start.
 
 **Side effect.** The first clock polls are now faster. `TestFileOriginRefusesTheFirstReadOfARevokedName` counted them as polls of the revoked names, so it read too early and failed. It now counts only `FindRevoked` calls; its assertions are unchanged.

@@ -103,9 +103,6 @@ func (r *request) allows(candidate *fleet.Node) bool {
 // allowsWorker checks all of them but the disk space.
 func (r *request) allowsWorker(candidate *fleet.Node) bool {
 	worker := candidate.Worker
-	if r.version.IsPart() && !worker.SupportsParts() {
-		return false
-	}
 	// A flapping worker's copy counts only until its change is visible.
 	if slices.Contains(r.excludedOperators, worker.Operator()) || candidate.Connection.IsFlapping && r.version.Phase() != catalog.Pending {
 		return false

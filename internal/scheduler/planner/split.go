@@ -71,7 +71,7 @@ func (s *splitter) updateSplitBudget() {
 		return
 	}
 	s.fleet.Usable.Scan(func(item fleet.IndexItem) bool {
-		if current := item.Node; current.Entry.IsDestination && current.Health.Penalty == 0 && current.Worker.SupportsParts() {
+		if current := item.Node; current.Entry.IsDestination && current.Health.Penalty == 0 {
 			b.rate, b.freeBytes, b.workerCount = b.rate+current.GetRate(), b.freeBytes+current.Entry.FreeBytes, b.workerCount+1
 			b.backlogBytes += current.Loads[priority.SmallChange].OwnBytes
 			b.partBytes += current.PartSeconds * current.GetRate()

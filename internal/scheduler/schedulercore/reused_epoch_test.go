@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 )
@@ -79,9 +78,4 @@ func returnRemovedWorkers(t *testing.T, hasProofs bool) *harness {
 
 func TestRemovedWorkersOfAnAbandonedRecoveryReportNoRollback(t *testing.T) {
 	require.Zero(t, returnRemovedWorkers(t, true).lostCommitsCount)
-}
-
-func TestRemovedWorkersWithoutProofsReportNoRollback(t *testing.T) {
-	testenv.ExpectFailure(t, "a healthy cluster has started a recovery")
-	require.Zero(t, returnRemovedWorkers(t, false).lostCommitsCount, "a healthy cluster has started a recovery")
 }

@@ -22,21 +22,35 @@ const (
 	minClusterTimeSamples = 2
 )
 
-// clockHeader has the sender's wall clock in RFC 3339 with fractional seconds. An earlier release sends only Date.
-const clockHeader = "Chunksched-Time"
+// These headers have times in RFC 3339 with fractional seconds.
+const (
+	// clockHeader has the sender's wall clock. v0.4.0 sends only Date.
+	clockHeader = "Chunksched-Time"
+	// medianClockHeader has the median of three clocks. It is absent until the sender has read both of its peers'.
+	medianClockHeader = "Chunksched-Median-Time"
+)
 
-// AnnounceClock adds the header from which PollClocks reads the wall clock.
-func AnnounceClock(next http.Handler) http.Handler {
+// AnnounceClock adds the headers from which PollClocks and FetchClusterTime read the time.
+func (c *Credentials) AnnounceClock(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set(clockHeader, time.Now().UTC().Format(time.RFC3339Nano))
+		c.clock.writeMedian(writer.Header())
 		next.ServeHTTP(writer, request)
 	})
+}
+
+func (m *medianClock) writeMedian(header http.Header) {
+	if now := time.Now(); len(m.appendReadings(nil, now)) >= minClusterTimeSamples {
+		header.Set(medianClockHeader, m.getTimeAt(now).UTC().Format(time.RFC3339Nano))
+	}
 }
 
 // clockSample bounds the wall clock of a scheduler at receivedAt, which has a monotonic reading.
 type clockSample struct {
 	address                      string
 	earliest, latest, receivedAt time.Time
+	// median is that of medianClockHeader, or zero.
+	median time.Time
 }
 
 // medianClock decides issue times and expiry, so that one wrong wall clock neither extends nor shortens
@@ -130,7 +144,7 @@ func (c *Credentials) PollClocks(ctx context.Context, getAddresses func() []stri
 }
 
 // FetchClusterTime returns the time by which the schedulers at addresses judge expiry.
-// It is the local time unless two different schedulers answer within clusterTimeTimeout.
+// It is the local time unless two different schedulers answer within clusterTimeTimeout, or one with its median.
 func (a *Authority) FetchClusterTime(addresses []string) time.Time {
 	ctx, cancel := context.WithTimeout(context.Background(), clusterTimeTimeout)
 	defer cancel()
@@ -139,6 +153,11 @@ func (a *Authority) FetchClusterTime(addresses []string) time.Time {
 	now := time.Now()
 	times := anonymous.clock.appendReadings(nil, now)
 	if len(times) < minClusterTimeSamples {
+		for _, sample := range anonymous.clock.samples {
+			if !sample.median.IsZero() {
+				return sample.median.Add(now.Sub(sample.receivedAt))
+			}
+		}
 		return now
 	}
 	// The local clock only resolves a tie.
@@ -175,7 +194,9 @@ func (c *Credentials) sampleClocks(ctx context.Context, addresses []string) {
 				if err != nil {
 					earliest = date
 				}
-				c.clock.storeSample(name, clockSample{address, earliest, date.Add(time.Second + receivedAt.Sub(sentAt)), receivedAt}, addresses)
+				median, _ := time.Parse(time.RFC3339Nano, response.Header.Get(medianClockHeader)) // It is optional.
+				latest := date.Add(time.Second + receivedAt.Sub(sentAt))
+				c.clock.storeSample(name, clockSample{address, earliest, latest, receivedAt, median}, addresses)
 			}
 		})
 	}

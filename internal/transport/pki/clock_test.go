@@ -19,6 +19,7 @@ import (
 func serveClock(t *testing.T, credentials *Credentials, offset time.Duration) string {
 	endpoint := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Date", time.Now().Add(offset).UTC().Format(http.TimeFormat))
+		credentials.clock.writeMedian(writer.Header())
 	}))
 	endpoint.Listener = tls.NewListener(endpoint.Listener, credentials.PublicServerTLS())
 	endpoint.Start()

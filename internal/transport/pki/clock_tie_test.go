@@ -88,10 +88,19 @@ func TestOneSchedulerBehindAllAddressesDecidesNoClusterTime(t *testing.T) {
 
 // See journal/bugs/renewal-uses-wrong-clock.md.
 func TestSlowLocalClockWithOneAddressDecidesNoClusterTime(t *testing.T) {
-	testenv.ExpectFailure(t, "the lifetime starts by the local clock")
 	authority := newTestAuthority(t, 0)
 	address := serveClock(t, newSchedulerWithPeers(t, authority, 2*time.Hour, 2*time.Hour), 2*time.Hour)
 	assert.WithinDuration(t, time.Now().Add(2*time.Hour), authority.FetchClusterTime([]string{address}), time.Minute, "the lifetime starts by the local clock")
+}
+
+func TestWrongSchedulerAtTheOnlyAddressAnnouncesTheMedian(t *testing.T) {
+	authority := newTestAuthority(t, 0)
+	// Its own clock is the local one, and two hours behind its peers'.
+	address := serveClock(t, newSchedulerWithPeers(t, authority, 2*time.Hour, 2*time.Hour), 0)
+	assert.WithinDuration(t, time.Now().Add(2*time.Hour), authority.FetchClusterTime([]string{address}), time.Minute)
+	// With one peer, it cannot tell which clock is wrong.
+	address = serveClock(t, newSchedulerWithPeers(t, authority, 2*time.Hour), 0)
+	assert.WithinDuration(t, time.Now(), authority.FetchClusterTime([]string{address}), time.Minute)
 }
 
 // See journal/bugs/slow-clock-accepts-expired-credentials.md.
