@@ -15,3 +15,5 @@ Until that join, gateways [read the lost parts from those copies](recovered-cata
 **Tests.** `TestOneOperatorsWholeCopyRetiresNoParts`, `TestWholeCopyInTheLastCycleOfARecoveryRetiresNoParts`, `TestWholeCopiesOfTwoOperatorsReplaceDeletedParts`.
 
 **Open.** An independent tester (a model) of these fixes showed that a gateway of v0.4.0 fails every read of such a chunk until the floor is rebuilt, where that release repeated the join. It reads only listed replicas, and listing the one copy would let a false claim retire the parts again, which loses data. Listing it beside the parts would not help: that release reads a whole copy only if the snapshot has no parts of it. Hiding the parts would let one false claim make an intact chunk unreadable. `TestSnapshotListsTheOnlyWholeCopyAfterALostJoin` is expected to fail.
+
+**Since v0.6.0.** Schedulers now refuse gateways of v0.4.0, so the expected failure is deleted. See [the upgrade rule](../upgrade-rule.md).

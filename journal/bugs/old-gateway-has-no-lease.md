@@ -13,3 +13,5 @@
 **What remains.** Workers of earlier releases still serve it, and its answers that need no worker, such as listings, are only marked as stale. No upgraded node takes part in either.
 
 **Tests.** `TestReleasedGatewayHasALease`. `TestRollingUpgradeFromTheLastRelease` also takes the other orders under queries and corrections.
+
+**Since v0.6.0.** Schedulers now refuse that release, so the header and its tests are deleted. See [the upgrade rule](../upgrade-rule.md).

@@ -16,3 +16,5 @@ The schedulers could change only what they send. None of these was built:
 | list the holders that upgraded gateways remember | It needs such a gateway, and puts copies in the snapshot that no worker has reported. |
 
 Upgraded workers now [enforce that gateway's lease](old-gateway-has-no-lease.md), which does not help here: the gateway is fresh, and sends no read that a node could answer or refuse.
+
+**Since v0.6.0.** Schedulers now refuse that release, so its test is deleted. See [the upgrade rule](../upgrade-rule.md).

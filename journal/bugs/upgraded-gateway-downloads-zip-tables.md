@@ -9,3 +9,5 @@
 **Not fixed.** A CRC depends on every byte, so without the worker's help the gateway either reads them all first, or answers from a table that may be damaged. A check in the background would bring back that wrong answer. Upgrading the workers before the gateways avoids the download.
 
 **Test.** `TestRangeOfALargeZipTableNeedsNoDownloadFromWorkersOfTheRelease`, an expected failure.
+
+**Since v0.6.0.** Workers are now upgraded before gateways, and older ones are refused, so the expected failure is deleted. See [the upgrade rule](../upgrade-rule.md).

@@ -18,12 +18,16 @@ import (
 // newRequestFields says, for each field that v0.4.0 lacks, why sending it to that release is safe. A field that it
 // would ignore, and then do what the caller has not asked for, needs a new procedure instead, which it refuses.
 var newRequestFields = map[string]string{
-	"DeleteDatasetRequest.conditional_name=7": "refused, because name is then empty",
-	"DeleteDatasetRequest.based_on=6":         "sent only with conditional_name",
-	"DeleteDatasetRequest.cancel_pending=8":   "sent only with conditional_name",
-	"SubmitChangeRequest.validated_roots=21":  "ignored: v0.4.0 trusts every root",
-	"SubmitChangesRequest.validated_roots=21": "ignored: v0.4.0 trusts every root",
-	"GetSettingsRequest.requires_proof=1":     "ignored: the call changes nothing, and answers as to a client of v0.4.0",
+	"DeleteDatasetRequest.conditional_name=7":     "refused, because name is then empty",
+	"DeleteDatasetRequest.based_on=6":             "sent only with conditional_name",
+	"DeleteDatasetRequest.cancel_pending=8":       "sent only with conditional_name",
+	"SubmitChangeRequest.validated_roots=21":      "ignored: v0.4.0 trusts every root",
+	"SubmitChangesRequest.validated_roots=21":     "ignored: v0.4.0 trusts every root",
+	"SubmitChangeRequest.content=22":              "refused, because the addition then has no URL; the client then uploads",
+	"SubmitChangeRequest.requires_new_version=23": "sent only with content",
+	"CreateUploadRequest.upload_id=21":            "ignored: the client uses no answer that has another ID",
+	"CompleteUploadRequest.abort=6":               "refused, because the request then has no etags",
+	"GetSettingsRequest.requires_proof=1":         "ignored: the call changes nothing, and answers as to a client of v0.4.0",
 }
 
 // collectFields adds the fields and enum values of message and of all nested messages. It omits

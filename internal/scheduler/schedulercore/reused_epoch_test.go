@@ -52,7 +52,7 @@ func TestWorkersWithoutProofsRevealARollbackOverAReusedEpoch(t *testing.T) {
 }
 
 // returnRemovedWorkers removes two of three workers that have the number of an abandoned recovery on their disks, and starts them again.
-func returnRemovedWorkers(t *testing.T, hasProofs bool) *harness {
+func returnRemovedWorkers(t *testing.T) *harness {
 	const epochStart, abandonedOffset, offset = 1 << nodeprotocol.EpochShift, 1000, 2000
 	h := newHarness(t, 3)
 	h.commitWithProof()
@@ -67,9 +67,7 @@ func returnRemovedWorkers(t *testing.T, hasProofs bool) *harness {
 		h.workers[index] = &scriptedWorker{name: former.name, session: former.session + 1}
 		h.workers[index].findings.StoredArchivedSequence = proof.GetSequence()
 		hello := newHello(epochStart + abandonedOffset)
-		if hasProofs {
-			hello.ArchiveProof = proof
-		}
+		hello.ArchiveProof = proof
 		require.NoError(t, h.core.OpenWorkerStream(schedulercore.StreamID(index), former.name, former.name, hello, h.now))
 	}
 	h.runFor(time.Minute)
@@ -77,5 +75,5 @@ func returnRemovedWorkers(t *testing.T, hasProofs bool) *harness {
 }
 
 func TestRemovedWorkersOfAnAbandonedRecoveryReportNoRollback(t *testing.T) {
-	require.Zero(t, returnRemovedWorkers(t, true).lostCommitsCount)
+	require.Zero(t, returnRemovedWorkers(t).lostCommitsCount)
 }

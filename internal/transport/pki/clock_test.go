@@ -54,7 +54,8 @@ func TestSchedulerWithASlowClockRefusesExpiredCredentials(t *testing.T) {
 		admin.installShiftedCertificate(t, authority, offset)
 		assert.Equal(t, http.StatusOK, getStatusCode(server, admin))
 
-		authority.schedulers = []string{serveClock(t, server, 0)}
+		// This scheduler announces no median, so the token starts by the slow clock.
+		authority.schedulers = []string{serveClock(t, newSchedulerWithPeers(t, authority), 0)}
 		token, err := authority.CreateToken(workerIdentity, time.Hour)
 		require.NoError(t, err)
 		_, err = identityService{credentials: server}.Join(t.Context(), &pb.JoinRequest{Token: token})
