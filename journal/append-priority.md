@@ -18,7 +18,7 @@ Appends are ranked by backlog: the pending appends of one author and dataset, pl
 
 | case | bound | before | after | cost |
 | --- | --- | --- | --- | --- |
-| append p99 during a reindex of 10% | | 854 s | 4.8 s | the reindex takes 1,426 s, not 1,418 |
+| append p99 during a reindex of 10% | | 854 s | 4.8 s; 4.0 s with the faster path of small changes | the reindex takes 1,426 s, not 1,418 |
 | 1,000 appends, 8 minutes after a loss of 20% | 270 s | 2,761 s | 763 s | repair p99 3,890 s in both, against 3,090 s with the appends' bytes |
 | the same after 18 minutes, once the last copies are repaired | 270 s | | 389 s | |
 | 1,000 appends during a reindex | 216 s | 1,413 s | 599 s | |

@@ -22,6 +22,14 @@ These entries are real placement, so they cannot shrink to one for each worker. 
 - **Reviews stop at three quarters of a step, and emergencies at seven eighths.** Confirmations and their listings could fill each step before its publications and the assignments of changes.
 - **A new leader counts the chunks below their floor ahead of its reviews,** 65,536 in each step. It said "still counting" until its planner was idle, which a mass repair never is.
 - **A forwarder dials a worker once for all callers, until it answers.** 300 gateways each asked each scheduler to dial each of 192 silent workers: 57,600 dials within 20 s, which matches the measured 3,000 a second. One dial of at most 3 s for each worker makes that 64 a second, computed. A gateway likewise takes one detour at a time, and doubles its pause while the schedulers cannot reach the worker either.
+- **A report that completes a download of a small change precedes the reports of repairs** in a step. No test covers that order.
+- **New demands are merged toward the nearer end of their queue.** With five million queued, one insertion near the front moved them all, which was 40% of the planner's time. The gain was not measured again.
+
+## A gateway with a tenth of a core
+
+`bench` ran one gateway, ten workers and 10,000 chunks at 1,500 queries/s, and lost three workers. SIGSTOP held the gateway to 10% of one core for 40 s. In one run, at a load average of about 100, its 35 changes had a median of 0.26 s and a worst case of 3.4 s, during 8,900 repairs. The release was not run for comparison. An earlier run at a load average of 390 starved every node, and had 32 s.
+
+**The gateway still did not refuse its excess.** 34 queries timed out after 10 s, and 16,347 expired in the client's queue. That client has 256 connections, so I infer that the gateway never sees a queue long enough to count as an overload. Admission is unchanged.
 
 ## Not measured
 

@@ -52,10 +52,12 @@ func (b *appendBacklog) getCompetingCount() int64 { return b.shorterCount + b.ch
 func (b *appendBacklog) getSizeClass() uint64 { return uint64(bits.Len64(uint64(b.byteCount))) }
 
 // rankAppendBacklogs lets the shortest backlogs precede the repairs, as long as their sum is much shorter
-// than those, or takes the fleet less than one transfer. They precede large changes while their sum is shorter than those.
+// than those, or takes the fleet less than one transfer. They precede large changes while their sum is shorter than
+// those.
 func (t *changeTracker) rankAppendBacklogs() {
 	shortestFirst := slices.SortedFunc(maps.Values(t.appendBacklogs), func(a, b *appendBacklog) int {
-		return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.stream.dataset.Name(), b.stream.dataset.Name()),
+		return cmp.Or(cmp.Compare(a.byteCount, b.byteCount),
+			cmp.Compare(a.stream.dataset.Name(), b.stream.dataset.Name()),
 			cmp.Compare(a.stream.author, b.stream.author), cmp.Compare(a.changeCount, b.changeCount))
 	})
 	maxByteCount := (t.queues.getRepairBytes() + float64(len(t.fleet.Nodes))*t.fleet.Model.MeanSize) / repairWeight

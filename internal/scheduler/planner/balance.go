@@ -290,7 +290,8 @@ func (b *balancer) isBetterPlacement(version placement.Version, source, destinat
 	}
 	otherOperators := listOperators(removeWorker(listHolders(version), source.Worker))
 	return !slices.Contains(otherOperators, destination.Worker.Operator()) && b.keepsSites(version, source, destination) &&
-		keepsIndependentPath(version, source, destination) && (source.IsAboveCapacity() || b.keepsProviders(version, source, destination))
+		keepsIndependentPath(version, source, destination) &&
+		(source.IsAboveCapacity() || b.keepsProviders(version, source, destination))
 }
 
 func (b *balancer) canMove(version placement.Version, source, destination *fleet.Node) bool {

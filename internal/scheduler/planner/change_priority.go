@@ -9,7 +9,8 @@ import (
 
 // A change's priority follows from its remaining work. One that would occupy much of the
 // fleet, like a burst of appends or of one stream's corrections, yields to repairs and to other
-// corrections; append_streams.go has the exception. Its last downloads, for which all the others wait, are as urgent as a correction.
+// corrections; append_streams.go has the exception. Its last downloads, for which all the others wait, are as urgent as
+// a correction.
 
 // minLargeReplicas is the number of downloads that is a small change in any fleet.
 const minLargeReplicas = 32

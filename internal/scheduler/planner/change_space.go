@@ -44,5 +44,6 @@ func (t *changeTracker) getFootprint(change placement.Change) int64 {
 // its dataset must leave the headroom too.
 func (t *changeTracker) fitsWithoutRetiredCopies(change placement.Change) bool {
 	space, growth := t.fleet.Capacity-t.fleet.ActiveBytes-t.reservedBytes, t.getAddedCharge(change)-t.sumCharges(change.Removes(), change.Adds())
-	return t.getFootprint(change) <= space && growth*int64(change.Dataset().Replicas()) <= max(space-t.getHeadroom(change), 0)
+	return t.getFootprint(change) <= space &&
+		growth*int64(change.Dataset().Replicas()) <= max(space-t.getHeadroom(change), 0)
 }

@@ -178,7 +178,8 @@ func (t *changeTracker) findStartBlocker(current *changeTask) string {
 		return candidate.GetFreeBytes() >= candidate.Worker.GetCharge(largest)
 	}
 	// A change whose copies are all held takes none of the headroom.
-	if t.fitsInSpace(change, max(t.getUnreservedBytes()-t.getHeadroom(change), 0)) && t.countOperators(t.fleet.Usable, change, hasSpace) >= change.Dataset().Replicas() {
+	if t.fitsInSpace(change, max(t.getUnreservedBytes()-t.getHeadroom(change), 0)) &&
+		t.countOperators(t.fleet.Usable, change, hasSpace) >= change.Dataset().Replicas() {
 		return ""
 	}
 	if reason := t.explainNoCapacity(change); reason != "" {

@@ -36,7 +36,8 @@ type changeTask struct {
 	lostAt    time.Duration
 	// backlog is nil unless it is an append: it has normal priority and removes nothing.
 	backlog *appendBacklog
-	// canUseReserve means that it is a small correction without net growth, and not of a burst; see correction_reserve.go.
+	// canUseReserve means that it is a small correction without net growth, and not of a burst; see
+	// correction_reserve.go.
 	canUseReserve bool
 	// correctionCount is its part of changeTracker.correctionCounts.
 	correctionCount int
@@ -231,7 +232,8 @@ func (t *changeTracker) addChange(change placement.Change) *changeTask {
 		t.addAppend(current)
 	case !t.isLarge(float64(len(change.Adds())), change.Dataset()):
 		t.setCorrectionCount(current, len(change.Adds()))
-		current.canUseReserve = !hasNetGrowth(change) && !t.isLarge(float64(t.correctionCounts[getChangeStream(change)]), change.Dataset())
+		current.canUseReserve = !hasNetGrowth(change) &&
+			!t.isLarge(float64(t.correctionCounts[getChangeStream(change)]), change.Dataset())
 	}
 	return current
 }

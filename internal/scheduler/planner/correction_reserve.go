@@ -57,7 +57,8 @@ func (t *changeTracker) updateReserve() {
 	t.reserve, t.reserveSurplus = diskReserve{}, nil
 	if !t.State.IsRestoring() {
 		// The limit is what every other change leaves free. The retired copies of corrections are in addition to it.
-		byteCount := min(t.correctedBytes.decayTo(t.Now, t.State.Retention().Seconds()), float64(t.fleet.GetHeadroom(false)))
+		byteCount := min(t.correctedBytes.decayTo(t.Now, t.State.Retention().Seconds()),
+			float64(t.fleet.GetHeadroom(false)))
 		t.reserve = diskReserve{byteCount / float64(max(t.fleet.Capacity, 1)), int64(t.fleet.Model.MeanSize)}
 	}
 }
@@ -68,7 +69,8 @@ func (t *changeTracker) addCorrectedBytes(byteCount int64) {
 	t.correctedBytes.sum += float64(byteCount)
 }
 
-// resumeReserve lets a new leader derive the reserve from the versions that small changes have replaced within the retention.
+// resumeReserve lets a new leader derive the reserve from the versions that small changes have replaced within the
+// retention.
 func (t *changeTracker) resumeReserve() {
 	byCommit := map[uint64][]placement.Version{}
 	for version := range t.State.UnsettledVersions() {

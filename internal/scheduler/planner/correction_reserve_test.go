@@ -57,7 +57,8 @@ func TestCorrectionFitsAlthoughTheListedReplicasExceedTheCapacity(t *testing.T) 
 	h, survivors, versions := newOverfullFleet(t)
 	require.Greater(t, 3*len(versions), 110*len(survivors))
 	// The chunk has its floor, so its replacement frees no more than it takes.
-	index := int64(slices.IndexFunc(versions, func(version placement.Version) bool { return version.CountEligible(placement.Listed) == 3 }))
+	index := int64(slices.IndexFunc(versions,
+		func(version placement.Version) bool { return version.CountEligible(placement.Listed) == 3 }))
 	h.runUntilVisible(5, h.Put(h.newChunks(index, 1)...))
 }
 
@@ -77,7 +78,8 @@ func TestLastCopiesUseTheReserve(t *testing.T) {
 	h.SetLiveness(survivors[0], placement.Dead)
 	h.runCycles(60)
 	assert.Positive(t, h.assignedCount[pb.Reason_REASON_LAST_COPY])
-	assert.True(t, slices.ContainsFunc(survivors[1:], func(worker placement.Worker) bool { return getFreeBytes(worker) == 0 }))
+	assert.True(t, slices.ContainsFunc(survivors[1:],
+		func(worker placement.Worker) bool { return getFreeBytes(worker) == 0 }))
 }
 
 func TestLastCopiesLeaveTheCorrectionsPartWhileAnotherWorkerHasRoom(t *testing.T) {
@@ -118,7 +120,8 @@ func TestReserveFollowsTheRateOfCorrectionsAcrossLeaders(t *testing.T) {
 		h.SetFloor(3)
 		h.runCycles(100)
 		for _, worker := range workers {
-			assert.Equal(t, correctionCount > 0, getFreeBytes(worker) >= chunkSize, "after %d corrections", correctionCount)
+			assert.Equal(t, correctionCount > 0, getFreeBytes(worker) >= chunkSize, "after %d corrections",
+				correctionCount)
 		}
 	}
 }

@@ -67,7 +67,8 @@ func (s *selector) getDomainPrice(r *request, destination *fleet.Node) float64 {
 	if r.commonProvider == "" {
 		return price
 	}
-	providerPrice := priority.Policies[r.reason].SitePrice * max(float64(r.version.Size())/s.fleet.GetMeanRate(), s.fleet.Model.CycleSeconds)
+	providerPrice := priority.Policies[r.reason].SitePrice *
+		max(float64(r.version.Size())/s.fleet.GetMeanRate(), s.fleet.Model.CycleSeconds)
 	if !r.version.IsPart() {
 		providerPrice = max(providerPrice, priority.Policies[r.reason].SitePrice*s.fleet.Model.TransferSeconds)
 	}

@@ -70,7 +70,9 @@ func (q *demandQueue) mergeInserted() {
 	findIndex := func(sorted []demand, added demand) int {
 		return sort.Search(len(sorted), func(i int) bool { return compareDemands(sorted[i], added) > 0 })
 	}
-	frontCount := sort.Search(min(len(inserted), freeCount), func(i int) bool { return findIndex(q.demands[:end], inserted[i]) >= end/2 })
+	frontCount := sort.Search(min(len(inserted), freeCount), func(i int) bool {
+		return findIndex(q.demands[:end], inserted[i]) >= end/2
+	})
 	clear(q.demands[len(q.demands)-frontCount:])
 	q.demands, end = q.array[freeCount-frontCount:][:len(q.demands)], end+frontCount
 	start := frontCount
@@ -126,7 +128,8 @@ func (q *demandQueues) newDemand(task *task, reason pb.Reason) demand {
 	}
 	switch {
 	case reason == priority.SmallChange && fleet.IsJoining(task.version) && !q.State.HasEngines():
-		// No query waits for it. On a full fleet, joins wait for the few workers with space, and would block the parts behind them.
+		// No query waits for it. On a full fleet, joins wait for the few workers with space, and would block the parts
+		// behind them.
 		added.readRate, added.batch = 0, math.MaxUint32+q.StepCount
 	case reason == priority.SmallChange:
 		// The largest chunks of a burst get the fastest workers.

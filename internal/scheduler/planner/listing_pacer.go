@@ -8,7 +8,8 @@ import (
 )
 
 // Deltas have one order, so a change waits on each gateway for the replica updates before it. A mass repair, or
-// the return of many workers, could list hundreds of thousands of replicas in seconds. See journal/mass-failure-deltas.md.
+// the return of many workers, could list hundreds of thousands of replicas in seconds. See
+// journal/mass-failure-deltas.md.
 
 // maxUpdatesPerCycle is the rate and the burst of the replica updates that can wait. A gateway
 // with a tenth of a processor applies them in under a tenth of the default cycle.
@@ -33,11 +34,13 @@ func (t *taskTable) countUpdateTokens() int {
 // schedules a further review. A version with fewer than two serving replicas, or a part, never waits.
 func (t *taskTable) admitUpdate(task *task) bool {
 	version, p := task.version, &t.pacer
-	isUrgent := version.Phase() != catalog.Visible || version.IsPart() || version.CountEligible(placement.Listed) < min(2, version.Floor())
+	isUrgent := version.Phase() != catalog.Visible || version.IsPart() ||
+		version.CountEligible(placement.Listed) < min(2, version.Floor())
 	switch {
 	case task.updatedIn == t.StepCount:
 	case isUrgent || t.countUpdateTokens() > 0:
-		task.updatedIn, p.refilledAt = t.StepCount, min(max(p.refilledAt, t.Now)+t.getUpdateInterval(), t.Now+t.Settings.Cycle)
+		task.updatedIn, p.refilledAt = t.StepCount, min(max(p.refilledAt, t.Now)+t.getUpdateInterval(),
+			t.Now+t.Settings.Cycle)
 	default:
 		if !p.isDeferred[version] {
 			p.deferred, p.isDeferred[version] = append(p.deferred, version), true

@@ -178,7 +178,8 @@ func (d *dispatcher) handleNoSpace(task *task, c *replicaSummary, r *request) {
 	}
 }
 
-// retryUrgentDemands ends the backoff of those that may fit in space that was just freed, which others would otherwise take.
+// retryUrgentDemands ends the backoff of those that may fit in space that was just freed, which others would otherwise
+// take.
 func (d *dispatcher) retryUrgentDemands() {
 	emptiest, found := d.fleet.Usable.Max()
 	if !found {

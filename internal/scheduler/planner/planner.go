@@ -101,7 +101,8 @@ func newComponents(context *planning.Context) *Planner {
 		Context: context, fleet: workers, tasks: tasks, queues: queues, changes: changes,
 		selector: destinations, splitter: parts, balancer: moves, domainMover: domainMoves,
 	}
-	tasks.fleet, tasks.isSmallChange, changes.extras, extras.reviewSites = workers, changes.hasSmallPriority, extras, domainMoves.addCandidate
+	tasks.fleet, tasks.isSmallChange, changes.extras, extras.reviewSites = workers, changes.hasSmallPriority, extras,
+		domainMoves.addCandidate
 	return &Planner{
 		Context: context, fleet: workers, reads: reads, tasks: tasks, changes: changes, hotReplicas: extras,
 		splitter: parts, dispatcher: downloads, balancer: moves, domainMover: domainMoves, reviewer: reviews,
@@ -259,7 +260,8 @@ func (p *Planner) IsIdle() bool {
 	return p.tasks.dirty.getLength() == 0 && p.tasks.sweep.getLength() == 0 && len(p.tasks.pacer.deferred) == 0
 }
 
-// IsCounting reports whether CountEndangered lacks the versions of an earlier leader, or of a worker whose condition has changed.
+// IsCounting reports whether CountEndangered lacks the versions of an earlier leader, or of a worker whose condition
+// has changed.
 func (p *Planner) IsCounting() bool { return len(p.tasks.sweep.uncounted) > 0 }
 
 // Step is the input and the output of one cycle.

@@ -43,7 +43,8 @@ func usesAnyRelay(worker placement.Worker, relays []*pb.Relay) bool {
 
 // repeatsDomain reports whether the candidate shares a failure domain other than a site with the request's other replicas.
 func (s *selector) repeatsDomain(r *request, candidate *fleet.Node) bool {
-	return usesAnyRelay(candidate.Worker, r.commonRelays) || s.repeatsCohort(r, candidate) || candidate.HasProvider(r.commonProvider)
+	return usesAnyRelay(candidate.Worker, r.commonRelays) || s.repeatsCohort(r, candidate) ||
+		candidate.HasProvider(r.commonProvider)
 }
 
 // keepsIndependentPath is false for a move that would put the last replica behind the relay of all others.

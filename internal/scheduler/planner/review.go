@@ -154,7 +154,8 @@ func (v *reviewer) updateListing(task *task, c *replicaSummary) {
 	}
 	if addedCount > 0 {
 		holders := listHolders(version)
-		index := slices.IndexFunc(holders, func(worker placement.Worker) bool { return worker.Liveness() == placement.Dead })
+		index := slices.IndexFunc(holders,
+			func(worker placement.Worker) bool { return worker.Liveness() == placement.Dead })
 		if index >= 0 && len(holders)+addedCount > version.Floor() {
 			v.tasks.emit(task, placement.OpRetire, holders[index], priority.None)
 		}
@@ -313,7 +314,8 @@ func (v *reviewer) promoteDownloads(task *task, c *replicaSummary) {
 	// Each download meets the most urgent need that those before it leave.
 	counted := slices.Clone(task.planned)
 	for _, replica := range downloads {
-		if urgency := getDownloadReason(task, v.tasks.getDeficit(task, c, counted), c, counted); urgency != priority.None && nodeprotocol.Precedes(urgency, replica.Reason()) {
+		urgency := getDownloadReason(task, v.tasks.getDeficit(task, c, counted), c, counted)
+		if urgency != priority.None && nodeprotocol.Precedes(urgency, replica.Reason()) {
 			v.tasks.emit(task, placement.OpAssign, replica.Worker(), urgency).SourceWorker = replica.Source()
 		}
 		counted = append(counted, replica.Worker())

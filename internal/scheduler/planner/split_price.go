@@ -58,14 +58,16 @@ func (s *splitter) estimateRepairDelay(byteCount float64) float64 {
 // canDelayRepairs reports whether parts of ByteCount bytes keep the repairs within maxRepairSlowdown.
 // Appends leave half of that to corrections, because the first and the last of a burst would take it all.
 func (s *splitter) canDelayRepairs(current *changeTask, byteCount float64) bool {
-	delay, maxDebt := s.estimateRepairDelay(byteCount), maxRepairSlowdown*(s.Settings.RepairDelay.Seconds()+s.getRepairSeconds())
+	delay, maxDebt := s.estimateRepairDelay(byteCount),
+		maxRepairSlowdown*(s.Settings.RepairDelay.Seconds()+s.getRepairSeconds())
 	if current.isAppend() {
 		maxDebt /= 2
 	}
 	return delay == 0 || s.repairDebt.getSeconds(s.Now)+delay <= maxDebt
 }
 
-// estimateSchedulerRead returns the wait and the bytes that a split adds if the holders of its parts cannot confirm the SHA-256.
+// estimateSchedulerRead returns the wait and the bytes that a split adds if the holders of its parts cannot confirm the
+// SHA-256.
 func (s *splitter) estimateSchedulerRead(version placement.Version) (seconds, byteCount float64) {
 	// One scheduler reads an object, at 1 Gbit/s.
 	const schedulerCount, bytesPerSecond = 3, 125e6

@@ -33,7 +33,8 @@ func (l *leader) renewFormerIntervalNodes(now time.Duration) {
 	}
 	for _, tracker := range slices.Collect(l.liveness.IterateTrackers(placement.Alive)) {
 		// A worker that registers later gets the new interval with its first assignment.
-		if worker := tracker.Worker(); l.formerInterval.isUsedBy(max(l.workers.byName[worker.Name()].applied, worker.Incarnation()), now) {
+		if worker := tracker.Worker(); l.formerInterval.isUsedBy(max(l.workers.byName[worker.Name()].applied,
+			worker.Incarnation()), now) {
 			l.liveness.RestartSilence(tracker, now)
 		}
 	}

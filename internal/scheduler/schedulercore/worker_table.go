@@ -56,7 +56,8 @@ type workerTracker struct {
 
 func (l *leader) initializeWorkers(now time.Duration) {
 	core := l.core
-	l.workers.byName, l.liveness = map[string]*workerTracker{}, liveness.NewTable(&l.settings, livenessListener{l}, core.timers, now)
+	l.workers.byName, l.liveness = map[string]*workerTracker{}, liveness.NewTable(&l.settings, livenessListener{l},
+		core.timers, now)
 	getHeardAt := func(worker placement.Worker) time.Duration {
 		if worker.Liveness() == placement.Suspect && mayBeRefused(worker) {
 			// Its suspect duration may include refusals, which no barrier records.
@@ -66,7 +67,10 @@ func (l *leader) initializeWorkers(now time.Duration) {
 		}
 		return resumeTimer(core.timers.GetWorkerSilenceMilliseconds()[worker.ID()], now)
 	}
-	for _, worker := range slices.SortedStableFunc(core.state.Workers(), func(a, b placement.Worker) int { return cmp.Compare(getHeardAt(a), getHeardAt(b)) }) {
+	for _, worker := range slices.SortedStableFunc(core.state.Workers(), func(a,
+		b placement.Worker) int {
+		return cmp.Compare(getHeardAt(a), getHeardAt(b))
+	}) {
 		l.addTracker(worker, getHeardAt(worker)).reportedAt = now
 	}
 }

@@ -105,7 +105,8 @@ func (b *Backoff) finishDial(name string, shared *sharedDial) {
 	time.AfterFunc(historyLifetime, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if current := b.byName[name]; current != nil && current.running == nil && time.Since(current.failedAt) >= historyLifetime {
+		if current := b.byName[name]; current != nil && current.running == nil &&
+			time.Since(current.failedAt) >= historyLifetime {
 			delete(b.byName, name)
 		}
 	})
