@@ -22,6 +22,7 @@ Gateways report reads, hits, bytes and refusals for each version and part. The p
 | before | 4 after 85 s | 42 to 46% until then | 110 s |
 | a busy part is reviewed | 6 after 15 s, then no more; 3 at the join | 18% | 98 s |
 | it also overtakes the join, and the join waits for its extras | 13 after 14 s | 4.8% | 10 s |
+| the same, with the limit on growth below | 9 after 14 s | 4.6% | 12 s |
 
 In the flash crowd without the cache, all queries succeed 10 s after its start with an upload limit, and 99.8% from 20 s on without one.
 

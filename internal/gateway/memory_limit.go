@@ -45,8 +45,9 @@ func (c *Config) applyMemoryDefaults() (memoryShares, error) {
 	otherSize := max(c.CacheSize, 0) + fixedMemory
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, fullShares+otherSize)
 	if c.MemoryLimit-otherSize < minShares {
-		return memoryShares{}, fmt.Errorf("a memory limit of %d MiB with a cache of %d MiB leaves too little for queries: "+
-			"expected at least %d MiB more than the cache", c.MemoryLimit>>20, max(c.CacheSize, 0)>>20, (minShares+fixedMemory)>>20)
+		return memoryShares{}, fmt.Errorf("a memory limit of %d MiB with a cache of %d MiB leaves too little for "+
+			"queries: expected at least %d MiB more than the cache",
+			c.MemoryLimit>>20, max(c.CacheSize, 0)>>20, (minShares+fixedMemory)>>20)
 	}
 	return newMemoryShares(float64(c.MemoryLimit-otherSize) / fullShares), nil
 }
@@ -58,9 +59,10 @@ func newMemoryShares(scale float64) memoryShares {
 	}
 	connectionCount := int(min(scale, 1) * httpserver.DefaultMaxConnections)
 	return memoryShares{
-		requests: newScope("requests", 256), followers: newScope("waiting requests", 512), refusals: newScope("refusals", 16),
-		buffers: newScope("buffers", 256), compression: newScope("compression", 256),
-		scans: newScope("scans", 768), scanReadAhead: newScope("the read-ahead of scans", 256),
+		requests: newScope("requests", 256), followers: newScope("waiting requests", 512),
+		refusals: newScope("refusals", 16), buffers: newScope("buffers", 256),
+		compression: newScope("compression", 256),
+		scans:       newScope("scans", 768), scanReadAhead: newScope("the read-ahead of scans", 256),
 		queryCount:      int(min(scale, 1) * DefaultMaxConcurrentQueries),
 		connectionCount: connectionCount, followerCount: connectionCount * 3 / 4,
 	}
