@@ -104,7 +104,7 @@ type pathCluster struct {
 	workspace
 	path, originURL string
 	validFiles      []sampleFile
-	// schedulerBytes counts what the origin has sent to schedulers.
+	// schedulerBytes counts the bytes of objects that schedulers have received, without the 404 of a probe.
 	schedulerBytes *atomic.Int64
 }
 
@@ -114,7 +114,8 @@ func startPathCluster(t *testing.T, path string, valid, invalid []sampleFile) pa
 		c.writeFile("objects/"+file.name, file.content)
 	}
 	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.Contains(request.UserAgent(), "scheduler") {
+		_, err := os.Stat(c.getPath("objects", request.URL.Path))
+		if err == nil && strings.Contains(request.UserAgent(), "scheduler") {
 			writer = byteCountingWriter{writer, c.schedulerBytes}
 		}
 		http.FileServer(http.Dir(c.getPath("objects"))).ServeHTTP(writer, request)
