@@ -124,16 +124,15 @@ func TestUpgradeWithoutAnArchiveStoreIsRefusedAndCanBeRolledBack(t *testing.T) {
 }
 
 // downgradeSchedulers starts the release on the directories of all three.
-func (c *releasedCluster) downgradeSchedulers() (processes []*process) {
+func (c *releasedCluster) downgradeSchedulers() {
 	for _, scheduler := range c.dev.getSchedulers() {
 		_ = syscall.Kill(scheduler.PID, syscall.SIGKILL)
 		waitUntil(c.t, scheduler.Name+" exits", func() bool { return syscall.Kill(scheduler.PID, 0) != nil })
 	}
 	for _, scheduler := range c.dev.getSchedulers() {
 		scheduler.Command[0] = c.release.binary
-		processes = append(processes, c.startNode(scheduler))
+		c.startNode(scheduler)
 	}
-	return processes
 }
 
 func TestStoppedClusterWithoutAnArchiveStoreNeedsTheArchiveFlag(t *testing.T) {

@@ -25,7 +25,8 @@ const (
 const minChecksumRetryDelay, maxChecksumRetryDelay = 100 * time.Millisecond, time.Second
 
 // FetchChecksum returns the CRC-32 of length bytes of a chunk from offset on, as its holders state it. That
-// statement has no proof. An overloaded holder is asked again. If that lasts until the timeout, the error is ErrOverloaded.
+// statement has no proof. An overloaded holder is asked again. If that lasts until the timeout,
+// the error is ErrOverloaded.
 func (q *Query) FetchChecksum(ctx context.Context, chunk *Chunk, offset, length int64) (checksum uint32, err error) {
 	if err := q.checkChunk(chunk); err != nil {
 		return 0, err

@@ -203,7 +203,9 @@ func (c *Converter) handOverLeadership(ctx context.Context) {
 }
 
 func (c *Converter) commitRaise(ctx context.Context, period *consensus.Leadership) error {
-	entry, err := proto.Marshal(&pb.Command{CommandVersion: catalog.MaxCommandVersion, UnixMilliseconds: c.process.ReadMedianClock().UnixMilli()})
+	entry, err := proto.Marshal(&pb.Command{
+		CommandVersion: catalog.MaxCommandVersion, UnixMilliseconds: c.process.ReadMedianClock().UnixMilli(),
+	})
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,8 @@ func (c *Converter) ObserveWorkers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if c.IsPending() {
 			if identity, err := c.process.Credentials.Authorize(request.TLS, pki.RoleWorker); err == nil {
-				level, _ := strconv.Atoi(request.Header.Get(nodeprotocol.FeatureLevelHeader)) // An earlier release sends none.
+				// An earlier release sends no level.
+				level, _ := strconv.Atoi(request.Header.Get(nodeprotocol.FeatureLevelHeader))
 				c.workers.mutex.Lock()
 				c.workers.upgradedNames[identity.Name] = level >= nodeprotocol.FeatureLevel
 				c.workers.mutex.Unlock()
@@ -52,8 +53,9 @@ func (c *Converter) checkWorkers() error {
 	if 3*upgradedCount >= 2*len(isUpgraded) {
 		return nil
 	}
-	return fmt.Errorf("%d of %d workers are upgraded, and the conversion of the state needs two thirds: upgrade or start the workers, "+
-		"or start the earlier release on all three schedulers again; if the workers are gone, pass --force-upgrade", upgradedCount, len(isUpgraded))
+	return fmt.Errorf("%d of %d workers are upgraded, and the conversion of the state needs two thirds: "+
+		"upgrade or start the workers, or start the earlier release on all three schedulers again; "+
+		"if the workers are gone, pass --force-upgrade", upgradedCount, len(isUpgraded))
 }
 
 // listRegisteredWorkers maps the name of each worker that is not dead to whether it registered with this release.

@@ -12,7 +12,8 @@ import (
 
 // This file refuses the nodes of earlier releases. Up to a third of the workers can be among them, and they still
 // serve their copies, so their death would start a needless mass repair. Each refusal therefore keeps a worker
-// suspect. After repair_delay it is drained as if it had asked to leave, which its first report after the upgrade undoes.
+// suspect. After repair_delay it is drained as if it had asked to leave, which its first report after the
+// upgrade undoes.
 
 // refuseOutdatedNode returns the refusal, and reports a worker of this cluster to the leader.
 func (c *Core) refuseOutdatedNode(name string, isGateway bool, hello *pb.Hello, now time.Duration) error {
