@@ -19,6 +19,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [tables](tables.md): a chunk of several tables is one uncompressed ZIP file.
 - [parquet-schemas](parquet-schemas.md): a Parquet chunk must match the chunks that it replaces or adjoins.
 - [put-latency](put-latency.md): `chunk put` overlaps its first requests, and does not wait for the archive before an upload.
+- [holder-checks](holder-checks.md): holders confirm a part's SHA-256 state and row counts, so schedulers read no data.
+- [small-changes](small-changes.md): a small append's phases on three continents, and the waits that were removed.
 
 ## Visibility, retention and staleness
 
@@ -43,6 +45,9 @@ Each file records one decision: the problem, the options with their numbers, and
 - [recovery-from-the-archive](recovery-from-the-archive.md): a recovery seals the archive, and starts a new Raft history.
 - [witness-committee](witness-committee.md): a committee of workers confirms a leader while the archive is down.
 - [inventories](inventories.md): a recovery looks up inventories in batches, which records 45 million replicas in two minutes.
+- [generations](generations.md): the rules of generations and positions, their model, and why a publication needs its own commit.
+- [generations-plan](generations-plan.md): the formats and three work packages that put those rules into the product.
+- [cluster-identity](cluster-identity.md): a cluster is its CA and its copy ID.
 
 ## Scheduler state and upgrades
 
@@ -54,6 +59,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [distributed-load](distributed-load.md): each load process checks its own answers, and reports only counts.
 - [command-versions](command-versions.md): a committed version, enforced in `Apply`, keeps mixed releases from diverging.
 - [conversion](conversion.md): the old state machine is frozen, and every member converts at one log entry.
+- [upgrade-rule](upgrade-rule.md): one upgrade order, the wait for two thirds of the workers, and the drain of a refused worker.
 
 ## Planner
 
@@ -66,6 +72,11 @@ Each file records one decision: the problem, the options with their numbers, and
 - [spare-replicas](spare-replicas.md): spare downloads are paid from a credit that churn earns.
 - [downloads-in-backoff](downloads-in-backoff.md): a failing download holds no slot, and yields to other objects of its host.
 - [dry-run](dry-run.md): `plan` runs the real planner on a copy of the state, in the CLI.
+- [correction-reserve](correction-reserve.md): disk space that repairs leave for corrections.
+- [append-priority](append-priority.md): appends are ranked by their own backlog.
+- [providers](providers.md): a price and a corrective move, not a hard rule.
+- [edits-and-silent-holders](edits-and-silent-holders.md): why edits waited for up to `repair_delay`.
+- [replicas-by-bytes](replicas-by-bytes.md): extra replicas by bytes and refusals, for parts and appends.
 
 ## Parts and patches
 
@@ -93,6 +104,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [home-machines](home-machines.md): a worker reports the space that it has, and recognizes a disk that is not mounted.
 - [worker-restart](worker-restart.md): a successful probe advances a gateway's report, so a restarted worker returns in 2 s.
 - [fair-shares](fair-shares.md): a worker never refuses a gateway's only short read, so test reads can judge it.
+- [request-limits](request-limits.md): a throttled worker asks for longer ranges, and then for fewer.
+- [uplink-admission](uplink-admission.md): which responses a worker refuses, and how gateways retry.
 
 ## Trust and identity
 
@@ -111,6 +124,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [snapshot-layout](snapshot-layout.md): blocks of 32 chunks by value cut a lookup to about two cache misses.
 - [packed-snapshot](packed-snapshot.md): columns of differences take 100 bytes a chunk.
 - [gateway-restarts](gateway-restarts.md): a gateway stores pages and deltas, and offers their number and checksum to a scheduler.
+- [mass-failure-deltas](mass-failure-deltas.md): compact and paced replica updates, and shared detours.
 
 ## Queries
 
@@ -128,6 +142,10 @@ Each file records one decision: the problem, the options with their numbers, and
 - [exact-snapshots](exact-snapshots.md): an earlier snapshot is read from the newest one's retained versions.
 - [followers](followers.md): one goroutine for each dataset wakes all who wait on its change feed.
 - [compression](compression.md): answers above 16 KiB are compressed at the fastest level, unless queries are queued.
+- [block-cache](block-cache.md): the cache of verified blocks, shared fetches, and `--memory-limit`.
+- [indexes](indexes.md): the index format, workers' scans and their check.
+- [lasting-connections](lasting-connections.md): BBR, idle timeouts and warming.
+- [replica-finish-time](replica-finish-time.md): the choice of a replica for a large read.
 
 ## Tools and tests
 
@@ -144,6 +162,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [property-tests](property-tests.md): random small clusters must keep the promises, and come to rest.
 - [simulator-seeds](simulator-seeds.md): 30,000 further seeds found two faults of the product and two of the checks.
 - [flaky-tests](flaky-tests.md): each flaky test is traced to a fault of the product or of the test.
+- [honest-benchmarks](honest-benchmarks.md): what `sim` and `bench` had switched off, the S3 mock, and the kit for separate hosts.
 
 ## Measurements
 
@@ -158,6 +177,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [separate-machines](separate-machines.md): power loss, packet loss and wrong clocks.
 - [two-sites](two-sites.md): the main load on two sites, 80 ms apart.
 - [three-sites](three-sites.md): edits, rewrites, power losses and 125,000 queries a second on separate machines, and the simulator's calibration.
+- [full-size-baseline](full-size-baseline.md): v0.5.0 with 2,016 workers and 300 gateways on three continents.
 
 ## Reviews
 
