@@ -48,6 +48,24 @@ func TestS3(t *testing.T) {
 		}
 	})
 
+	t.Run("aborted upload", func(t *testing.T) {
+		content := generateContent(12 << 20)
+		upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", content), keepContentURL)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, uploadPart(t, client.HTTP, upload.Parts[0], content).status)
+		abort := &pb.CompleteUploadRequest{
+			Dataset: "blocks", Sha256: getDigest(content), UploadId: upload.UploadId, Abort: true,
+		}
+		_, err = set.CompleteUpload(t.Context(), abort, findNoUpload)
+		require.NoError(t, err)
+		for unfinished := range s3.ListIncompleteUploads(t.Context(), "archive", "chunks/", true) {
+			require.NoError(t, unfinished.Err)
+			assert.NotEqual(t, upload.UploadId, unfinished.UploadID)
+		}
+		_, err = readObject(t, set, upload.Url, newRange(0, 1, int64(len(content))))
+		assert.Equal(t, origin.KindObject, origin.GetKind(err), "%v", err)
+	})
+
 	for size, partCount := range map[int64]int{0: 1, 1000: 1, 5 << 20: 1, 11 << 20: 3} {
 		t.Run("upload of "+strconv.FormatInt(size, 10)+" bytes", func(t *testing.T) {
 			content := generateContent(size)
