@@ -37,14 +37,14 @@ Checks are limited by bytes, and objects of up to 16 MiB have their own queue. I
 
 ## Results
 
-One run before, at a load average of 35 on 32 shared cores. Three runs after, at 200, 200 and 105 to 155, so their times mostly show the machine. The counts of bytes are exact.
+One run before, at a load average of 35 on 32 shared cores. Four runs after, at 200, 200, 105 to 155 and about 70, so their times mostly show the machine. The counts of bytes are exact.
 
 | 120 workers on three sites, seconds | before | after |
 | --- | --- | --- |
-| rewrite: `chunk put`, of which the upload needs 4.1 | 10.7 | 5.0, 5.0, 5.3 |
-| rewrite: then until served | 11.0 | 7.4, 8.0, 4.3 |
-| edit: `chunk put` | 5.5 | 5.0, 5.1, 5.2 |
-| edit: then until served | 5.8 | 2.5, 2.6, 6.3 |
+| rewrite: `chunk put`, of which the upload needs 4.1 | 10.7 | 5.0, 5.0, 5.3, 5.0 |
+| rewrite: then until served | 11.0 | 7.4, 8.0, 4.3, 4.1 |
+| edit: `chunk put` | 5.5 | 5.0, 5.1, 5.2, 4.9 |
+| edit: then until served | 5.8 | 2.5, 2.6, 6.3, 2.2 |
 | bytes that schedulers read for both | up to 1.5 GB for the rewrite alone, by a trace | 0, by their counters |
 
 | phase, seconds since the submission | committed | assigned | checked | downloaded | decided | published | served |
@@ -53,7 +53,7 @@ One run before, at a load average of 35 on 32 shared cores. Three runs after, at
 | edit, second run | 0.10 | 0.20 | 0.21 | 2.33 | 2.42 | 2.63 | 2.87 |
 | edit, third run | 0.10 | 0.19 | 2.11 | 5.92 | 6.07 | 6.37 | 6.68 |
 
-The earlier build has no timeline. Its trace showed reads of 7.4 and 5.0 s in series for a rewrite, and an edit that waited 3 s after its downloads. Now only the downloads remain. Those of the rewrite pass 2 GB through TLS and a router in user space, on cores that were six times oversubscribed. They ended after 3.8 s at half that load, and the simulator gives 2.5 s in all for that fleet. The slow third edit is unexplained.
+The earlier build has no timeline. Its trace showed reads of 7.4 and 5.0 s in series for a rewrite, and an edit that waited 3 s after its downloads. Now only the downloads remain. Those of the rewrite pass 2 GB through TLS and a router in user space, on cores that were six times oversubscribed. They ended after 3.8 s at a half and at a third of that load, so load is not the only cause. The simulator gives 2.5 s in all for that fleet. The slow third edit is unexplained.
 
 | one site, 88 MB/s for each connection: visible after the upload, seconds | before | after |
 | --- | --- | --- |
@@ -71,6 +71,7 @@ The burst needs at least 2,280 part downloads on 2,000 workers, so some wait for
 
 ## Remaining
 
+- On 120 real workers, the downloads of parts take 3.6 s, against 1 s of budget for each. Nothing has yet divided that among handshakes, second parts on one worker, and the mock.
 - With one call for each append, `testbed throughput --submit` sustained 500 a second. At 2,000 and a load average of 200, the acknowledgements themselves took 8 s and exceeded the limit of concurrent calls. The cause is not isolated.
 - Presigning takes 15% of the leader's CPU time at that rate, once for the check and once for the holders.
 - The simulator counts a version without stored counts by a read, and does not model the holders' answers.
