@@ -63,6 +63,7 @@ func TestSubmissionWithContentIsStoredOnlyIfEveryGuardHolds(t *testing.T) {
 		"without url":              func(request *pb.SubmitChangeRequest) { request.Change.Add[0].Url = "s3://other/0" },
 		"has 0 additions":          func(request *pb.SubmitChangeRequest) { request.Change.Add = nil },
 		"the addition states":      func(request *pb.SubmitChangeRequest) { request.Change.Add[0].Sha256 = strings.Repeat("0", 64) },
+		"is for cluster":           func(request *pb.SubmitChangeRequest) { request.ClusterId = "other" },
 		"not_found":                func(request *pb.SubmitChangeRequest) { request.Change.Dataset = "absent" },
 	} {
 		status, body := submit(admin, modify)
@@ -88,4 +89,20 @@ func TestSubmissionWithContentIsStoredOnlyIfEveryGuardHolds(t *testing.T) {
 	})
 	assert.Contains(t, body, "would replace")
 	requireObjectCount(1)
+}
+
+// A rerun uses the separate upload, whose request must have the same hash as the first run's.
+func TestRerunOfASmallOpaquePutReturnsTheChangeOfItsIdempotencyKey(t *testing.T) {
+	w := newWorkspace(t)
+	cluster, _ := w.openCluster(localcluster.Config{})
+	addNode(t, cluster, newWorkerSpec())
+	w.runCommand("dataset create events --replicas 1 --format opaque")
+	w.writeFile("chunk.bin", "\x00bytes")
+	for index, flags := range []string{"--range 0:100", "--range 100:200 --format opaque"} {
+		for range 2 {
+			w.runCommand("chunk put events chunk.bin %s --idempotency-key job-%d --wait", flags, index)
+		}
+		assert.Len(t, w.listChanges("events"), index+1)
+	}
+	assert.Equal(t, 2, strings.Count(strings.ToLower(w.runCommand("chunk list events --json")), "opaque"))
 }

@@ -116,6 +116,10 @@ func describeInlineObject(ctx context.Context, request *pb.ChangeRequest, conten
 		return nil, catalog.Errorf(catalog.Invalid, "content is invalid: %v", err)
 	}
 	request.Add[0], request.AllowShrink = described, request.GetAllowShrink() || inspection.IsEmpty
+	if isDetected && described.GetFormat() == format.Opaque {
+		// A separate upload leaves this format to the dataset too, and an idempotency key covers the stated format.
+		described.Format = format.Unspecified
+	}
 	description := &pb.TableDescription{}
 	if format.HasSchema(described.GetFormat()) {
 		schema, err := format.ReadSchema(io.NewSectionReader(file, 0, file.Size()), described.GetFormat())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -23,8 +24,14 @@ type StoreFunc func(ctx context.Context, request *pb.ChangeRequest, token string
 // SubmitWithObject is SubmitChanges for one request, which it modifies. The addition has its SHA-256, and no URL.
 func (s *Submitter) SubmitWithObject(ctx context.Context, message Request, request *pb.ChangeRequest, store StoreFunc) ([]Answer, error) {
 	return s.submitChanges(ctx, message, []*pb.ChangeRequest{request}, func(ctx context.Context, checked *submission) error {
-		token := s.deriveToken(checked)
 		checked.hasObject = true
+		// A call for another cluster commits nothing, so its object would have no registration.
+		if _, err := driver.ReadLocal(s.driver, func(view driver.View) (any, error) {
+			return nil, view.Catalog().CheckClusterID(message.GetClusterId())
+		}); err != nil {
+			return err
+		}
+		token := s.deriveToken(checked)
 		if err := store(ctx, request, token); err != nil {
 			return err
 		}
