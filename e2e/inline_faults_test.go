@@ -82,7 +82,7 @@ func (s *faultyStore) ServeHTTP(response http.ResponseWriter, request *http.Requ
 	}
 	switch {
 	case isDown:
-		s3mock.WriteError(response, http.StatusServiceUnavailable, "SlowDown")
+		s3mock.WriteError(response, http.StatusServiceUnavailable, "ServiceUnavailable")
 	case fault == nil:
 		s.Handler.ServeHTTP(response, request)
 	case fault.kind == "slow":

@@ -40,7 +40,24 @@ func (s s3Store) Create(ctx context.Context, key string, content []byte) error {
 	})
 }
 
-func (s s3Store) Read(ctx context.Context, key string) ([]byte, error) {
+// Read and List repeat a throttled request, because a failure makes the writer repeat all its requests for the head.
+func (s s3Store) Read(ctx context.Context, key string) (content []byte, err error) {
+	err = retryContended(ctx, func() error {
+		content, err = s.readOnce(ctx, key)
+		return err
+	})
+	return content, err
+}
+
+func (s s3Store) List(ctx context.Context, directory, after string) (names []string, err error) {
+	err = retryContended(ctx, func() error {
+		names, err = s.listOnce(ctx, directory, after)
+		return err
+	})
+	return names, err
+}
+
+func (s s3Store) readOnce(ctx context.Context, key string) ([]byte, error) {
 	body, _, _, err := s.backend.core.GetObject(ctx, s.prefix.host, s.prefix.join(key).key, minio.GetObjectOptions{})
 	if err != nil {
 		return nil, s.classifyError(err)
@@ -49,7 +66,7 @@ func (s s3Store) Read(ctx context.Context, key string) ([]byte, error) {
 	return readArchiveObject(body, maxArchiveReadBytes)
 }
 
-func (s s3Store) List(ctx context.Context, directory, after string) ([]string, error) {
+func (s s3Store) listOnce(ctx context.Context, directory, after string) ([]string, error) {
 	options := minio.ListObjectsOptions{Prefix: s.prefix.join(directory).key + "/", Recursive: true}
 	if after != "" {
 		options.StartAfter = options.Prefix + after
@@ -79,7 +96,7 @@ func (s s3Store) classifyError(err error) error {
 		return fs.ErrNotExist
 	case response.StatusCode == http.StatusPreconditionFailed:
 		return fs.ErrExist
-	case response.StatusCode == http.StatusConflict, response.StatusCode == http.StatusTooManyRequests:
+	case response.StatusCode == http.StatusConflict, response.StatusCode == http.StatusTooManyRequests, response.Code == "SlowDown":
 		return fmt.Errorf("%w: %w", errContended, err)
 	case response.Code == minio.AccessDenied && !IsSignatureError(response.Code, response.Message), response.StatusCode == http.StatusNotImplemented:
 		return fmt.Errorf("%w: %w", ErrStoreDenied, s.backend.classifyError(err))

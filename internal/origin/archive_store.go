@@ -29,10 +29,10 @@ const (
 	fileURLPrefix       = "file://"
 	// probeDirectory and probeName name the object of ProbeStore, which precedes every archive.
 	probeDirectory, probeName = "probes", "conditional-write"
-	// The delays between createAttemptCount attempts double from firstCreateDelay. Their sum exceeds
+	// The delays between contendedAttemptCount attempts double from firstContendedDelay. Their sum exceeds
 	// one second, because Cloudflare R2 admits one write a second to a key.
-	createAttemptCount = 6
-	firstCreateDelay   = 50 * time.Millisecond
+	contendedAttemptCount = 6
+	firstContendedDelay   = 50 * time.Millisecond
 )
 
 // ErrUnusableStore means that a store has answered, and cannot hold an archive.
@@ -41,8 +41,8 @@ var ErrUnusableStore = errors.New("unusable store")
 // ErrStoreDenied means that a store has refused a request. It may nevertheless have an archive.
 var ErrStoreDenied = errors.New("the store refuses the request")
 
-// errContended is a status 409 or 429 for a write, which says nothing about the object's existence.
-var errContended = errors.New("concurrent writes to one key")
+// errContended is a status 409 or 429, or S3's SlowDown, which says nothing about the object's existence.
+var errContended = errors.New("too many concurrent requests")
 
 // ArchiveStore holds a scheduler's small immutable objects, under keys of the form
 // DIRECTORY/NAME. Reads show every completed write. A listing can omit objects.
@@ -185,11 +185,11 @@ func probeCondition(ctx context.Context, store ArchiveStore) error {
 	return err
 }
 
-// retryContended repeats create while it returns errContended.
-func retryContended(ctx context.Context, create func() error) error {
-	err := create()
-	for attempt := 0; attempt < createAttemptCount-1 && errors.Is(err, errContended) && ctxtime.Sleep(ctx, firstCreateDelay<<attempt); attempt++ {
-		err = create()
+// retryContended repeats request while it returns errContended.
+func retryContended(ctx context.Context, request func() error) error {
+	err := request()
+	for attempt := 0; attempt < contendedAttemptCount-1 && errors.Is(err, errContended) && ctxtime.Sleep(ctx, firstContendedDelay<<attempt); attempt++ {
+		err = request()
 	}
 	return err
 }

@@ -94,6 +94,32 @@ func TestContendedWriteIsRepeatedAndNeverCountsAsExisting(t *testing.T) {
 	}
 }
 
+// After a failed request, a writer must repeat the dozen requests that find the head, while its peers probe the store.
+func TestThrottledArchiveRequestIsRepeated(t *testing.T) {
+	t.Parallel()
+	var refusalCount atomic.Int64
+	object := &mockProbeObject{}
+	store := newMockS3Set(t, func(writer http.ResponseWriter, request *http.Request) {
+		if refusalCount.Add(-1) >= 0 {
+			http.Error(writer, formatS3Error("SlowDown", "reduce the rate"), http.StatusServiceUnavailable)
+		} else {
+			object.ServeHTTP(writer, request)
+		}
+	}).ListArchiveStores("a")[0]
+	// The S3 client makes three attempts by itself.
+	const throttledCount = 4
+	refusalCount.Store(throttledCount)
+	assert.NoError(t, store.Create(t.Context(), "log/1", []byte("x")))
+	refusalCount.Store(throttledCount)
+	content, err := store.Read(t.Context(), "log/1")
+	assert.NoError(t, err)
+	assert.Equal(t, "x", string(content))
+	refusalCount.Store(throttledCount)
+	names, err := store.List(t.Context(), "log", "")
+	assert.NoError(t, err)
+	assert.Len(t, names, 1)
+}
+
 func TestNoChunkURLReachesAnArchive(t *testing.T) {
 	set, err := origin.NewSet(origin.SetConfig{URLs: []string{"https://127.0.0.1:1"}})
 	require.NoError(t, err)
