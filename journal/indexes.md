@@ -44,7 +44,8 @@ because another release may read other bytes. Test reads, half of which are scan
 
 **The gateway reserves an answer's memory before it asks.** Answers for many chunks share one response, so waiting for memory in the middle of it
 could block the chunk that the client needs next. A longer answer is replaced by pieces of keys with their sizes. Those need no proof, because any tiling is right.
-Pieces also spread a popular contract over the holders, and bound what a failure repeats.
+Pieces also spread a popular contract over the holders, and bound what a failure repeats. The gateway checks a piece's fields against
+the chunk's whole requested range: when it took the piece's keys, false pieces could hide or cause `unknown_field`.
 
 ## What each step gained
 

@@ -9,13 +9,15 @@ import (
 	"runtime"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/index"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// maxHeaderFieldCount limits the fields that an index's header describes. A filter on another one reads pages.
-const maxHeaderFieldCount = 1024
+// These limit the fields that an index's header describes. A filter on another one reads pages.
+const maxHeaderFieldCount, maxHeaderFieldsSize = 1024, index.MaxHeaderSize * 3 / 4
 
 // buildPieceRowCount divides large row groups among the processors. Tests lower it.
 var buildPieceRowCount int64 = 128 << 10
@@ -83,7 +85,19 @@ func BuildIndex(
 	if !source.IsParquet {
 		header.Fields = whole.fields.describeFields(int64(rowCount))
 	}
+	header.Fields = truncateDescriptions(header.Fields)
 	return index.Build(header, whole.Table)
+}
+
+// truncateDescriptions returns the longest prefix of described within maxHeaderFieldsSize.
+func truncateDescriptions(described []*pb.TableField) []*pb.TableField {
+	size := 0
+	for number, description := range described {
+		if size += proto.Size(description); size > maxHeaderFieldsSize {
+			return described[:number]
+		}
+	}
+	return described
 }
 
 // planBuild returns tasks that fill the pieces, both in the order of the file.

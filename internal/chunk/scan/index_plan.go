@@ -49,8 +49,17 @@ type IndexPlan struct {
 	PagesSize int64
 
 	rowFilter *jsonFilter
-	// hasAllFields means that the scan of the pages would find each field of the filter.
-	hasAllFields bool
+	isParquet bool
+	// occurrences has one element for each field of the filter.
+	occurrences []fieldOccurrence
+}
+
+// fieldOccurrence has the lowest and the highest key of the rows that have a field.
+type fieldOccurrence struct {
+	field             *jsonField
+	firstKey, lastKey int64
+	// isSparse means that some rows lack the field.
+	isSparse bool
 }
 
 // IndexLookup is a condition that one section of an index covers.
@@ -80,7 +89,8 @@ func (f *Filter) IsCoveredBy(fields []Condition) bool {
 	return !slices.Contains(isCovered, false)
 }
 
-// ResolveFilter fails with ErrNeedsPages. isPiece means that keys are a part of a range for which it has succeeded.
+// ResolveFilter fails with ErrNeedsPages. isPiece means that keys are a part of the requested range, so only the
+// scan can tell whether that range has the fields.
 func (r *IndexResolver) ResolveFilter(header *pb.IndexHeader, keys index.KeySpan, isPiece bool) (*IndexPlan, error) {
 	if header.KeyField != r.KeyField {
 		return nil, newError(ErrNeedsPages, "the index has the key field %.80q", header.KeyField)
@@ -95,7 +105,7 @@ func (r *IndexResolver) ResolveFilter(header *pb.IndexHeader, keys index.KeySpan
 	plan := &IndexPlan{
 		Alternatives: make([][]IndexLookup, r.Filter.countAlternatives()),
 		rowFilter:    resolved.rowFilter,
-		hasAllFields: header.IsParquet,
+		isParquet:    header.IsParquet,
 	}
 	for number, condition := range r.Filter.Conditions {
 		section := slices.IndexFunc(
@@ -112,7 +122,10 @@ func (r *IndexResolver) ResolveFilter(header *pb.IndexHeader, keys index.KeySpan
 	if slices.ContainsFunc(plan.Alternatives, func(lookups []IndexLookup) bool { return lookups == nil }) {
 		return nil, newError(ErrNeedsPages, "no indexed field has a list of values")
 	}
-	storedSize, err := plan.checkFields(header, keys, isPiece || r.Filter.AllowsUnknownFields)
+	storedSize, err := plan.checkFields(header)
+	if err == nil {
+		_, err = plan.checkOccurrences(span{keys.Start, keys.End}, isPiece || r.Filter.AllowsUnknownFields)
+	}
 	if !header.IsParquet || len(r.Filter.Fields) == 0 {
 		storedSize = header.TableSize
 	}
@@ -140,40 +153,46 @@ func findDescription(header *pb.IndexHeader, path []string) (*pb.TableField, err
 	return nil, newError(ErrNeedsPages, "the index does not describe the field %.80q", strings.Join(path, "."))
 }
 
-// checkFields sets hasAllFields, and returns the stored size of the filter's fields.
-func (p *IndexPlan) checkFields(
-	header *pb.IndexHeader,
-	keys index.KeySpan,
-	allowsUnknownFields bool,
-) (storedSize int64, _ error) {
-	isRequested := func(key int64) bool { return key >= keys.Start && key < keys.End }
+// checkFields sets occurrences, and returns the stored size of the filter's fields.
+func (p *IndexPlan) checkFields(header *pb.IndexHeader) (storedSize int64, _ error) {
 	for _, field := range p.rowFilter.fields {
 		description, err := findDescription(header, field.path)
 		if err != nil {
 			return 0, err
 		}
+		if description.IsRepeated || field.children != nil && description.Kinds&^kindObject != 0 {
+			return 0, newError(ErrNeedsPages, "field %.80q is repeated in a row, or has mixed types", field.getName())
+		}
 		if field.children == nil {
 			storedSize += description.StoredSize
 		}
-		occurs := isRequested(header.FirstKey) || isRequested(header.LastKey)
+		occurrence := fieldOccurrence{field, header.FirstKey, header.LastKey, description.IsSparse}
 		if description.IsSparse {
-			occurs = isRequested(description.FirstKey) || isRequested(description.LastKey)
+			occurrence.firstKey, occurrence.lastKey = description.FirstKey, description.LastKey
 		}
-		switch {
-		case description.IsRepeated || field.children != nil && description.Kinds&^kindObject != 0:
-			return 0, newError(ErrNeedsPages, "field %.80q is repeated in a row, or has mixed types", field.getName())
-		case description.IsSparse && !occurs && !allowsUnknownFields:
-			return 0, newError(
+		p.occurrences = append(p.occurrences, occurrence)
+	}
+	return storedSize, nil
+}
+
+// checkOccurrences reports whether a scan of the pages of keys would find each field of the filter. It fails with
+// ErrNeedsPages if the header does not show that.
+func (p *IndexPlan) checkOccurrences(keys span, allowsUnknownFields bool) (hasAllFields bool, _ error) {
+	isRequested := func(key int64) bool { return key >= keys.start && key < keys.end }
+	for _, occurrence := range p.occurrences {
+		occurs := isRequested(occurrence.firstKey) || isRequested(occurrence.lastKey)
+		if occurrence.isSparse && !occurs && !allowsUnknownFields {
+			return false, newError(
 				ErrNeedsPages,
 				"only the rows show whether the key range has the field %.80q",
-				field.getName(),
+				occurrence.field.getName(),
 			)
 		}
 		// If no field is known to occur, all are in every row. The range then has no row of this chunk, or no other
 		// chunk.
-		p.hasAllFields = p.hasAllFields || occurs
+		hasAllFields = hasAllFields || occurs
 	}
-	return storedSize, nil
+	return hasAllFields || p.isParquet, nil
 }
 
 func (r *IndexResolver) resolveTypes(header *pb.IndexHeader) (*resolvedFilter, error) {

@@ -80,14 +80,23 @@ func (j *job) fetchIndexAnswer(request IndexRequest) (answer IndexAnswer, err er
 	}
 	err = j.runBlocking(func() (err error) { answer, err = j.chunk.ScanIndex(j.scan.ctx, request); return err })
 	j.usedBytes += int(answer.Size - request.MaxSize)
-	if err == nil && answer.Plan != nil && answer.Plan.hasAllFields {
-		j.scan.jsonFilter.recordAllFields()
-	}
 	if errors.Is(err, ErrNeedsPages) {
 		// runBlocking keeps the processor only after a success.
 		return answer, cmp.Or(j.acquireProcessor(), err)
 	}
-	return answer, err
+	if err != nil || answer.Plan == nil {
+		return answer, err
+	}
+	// This takes all requested keys of the chunk, because a worker has chosen those of a piece without a proof.
+	hasAllFields, err := answer.Plan.checkOccurrences(j.keys, j.scan.AllowsUnknownFields)
+	if err != nil {
+		j.usedBytes -= int(answer.Size)
+		return IndexAnswer{}, err
+	}
+	if hasAllFields {
+		j.scan.jsonFilter.recordAllFields()
+	}
+	return answer, nil
 }
 
 // fetchPiece returns an answer with a Plan. If the size was understated, it asks once more with the largest one.
@@ -104,8 +113,8 @@ func (j *job) fetchPiece(piece IndexRequest) (IndexAnswer, error) {
 
 // scanPiece reads the pages of a piece that no worker answers, one task after another.
 func (j *job) scanPiece(piece IndexRequest) error {
-	j.keys = span{piece.Keys.Start, piece.Keys.End}
 	answer, err := j.fetchPiece(piece)
+	j.keys = span{piece.Keys.Start, piece.Keys.End}
 	if err == nil {
 		return j.filterIndexRows(answer)
 	}
