@@ -27,6 +27,14 @@ Each fix had met two histories with the same addresses and different clusters. S
 
 A copy with its own CA needs none of this, and gets no copy ID. The backup's archive URL shows its CA. That is now the recommended way.
 
+## Undeclared clones
+
+The rule above narrowed one guarantee. A clone from `restore` or `recover` without `--as-copy` has its source's IDs. While the source was down, its clients and gateways dialed the clone at a fallback address, which acknowledged their changes and served replaced rows. The probe of v0.5.0 had refused it. Upgraded callers also followed a declared copy that still ran v0.5.0, because they no longer sent their addresses.
+
+By addresses alone, that clone equals a source that has returned to its first addresses. The missing input is the **branch ID**: the first number after the last accepted loss, or recovery at other addresses or on another archive. Callers store it, and send it with their current addresses. A scheduler refuses a caller that expects none of its addresses, unless it is in use and has that branch ID.
+
+The consensus history's ID would need no stored field. But each automatic recovery changes it, which would lock idle callers out again.
+
 ## Costs
 
 - The clients of a copy from v0.5.0 need one line in `client.yaml`, and `curl` a header. The refusal has the line.
@@ -37,5 +45,7 @@ A copy with its own CA needs none of this, and gets no copy ID. The backup's arc
 
 - A client that has never reached its cluster in use, or cannot store that, takes empty schedulers at one of its addresses for its own. That is also how a new cluster's first client looks.
 - Any client of the source can reach `status` and `restore` of such schedulers, until they are declared.
-- A backup that is restored with its source's credentials and without `--as-copy` declares the source lost, and both have one identity. v0.5.0 refused such a cluster at a fallback address, by the same probe that locked clients out.
+- A backup that is restored with its source's credentials and without `--as-copy` declares the source lost. A caller follows it at an address that the caller holds for current, as in v0.5.0.
+- A caller that missed a restore or a move by `recover`, and knows none of the cluster's advertised addresses as current, is refused until its `schedulers.json` is deleted. A clone has the same history.
+- An undeclared clone that still runs v0.5.0 does not check the branch ID, and callers no longer probe it.
 - `recovery/copy.go` still compares addresses to decide who may write to an archive. An undeclared copy has its source's identity and history, so nothing else can.

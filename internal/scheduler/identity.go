@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -38,8 +39,8 @@ var repairProcedures = []string{
 // checkIdentity also adds the cluster's ID and the schedulers' addresses to each response to a member of the cluster.
 func (s *server) checkIdentity(next http.Handler) http.Handler {
 	errorWriter := connecthttp.NewErrorWriter()
-	// Only a restart changes the ID of an established cluster.
-	var establishedID atomic.Value
+	// Only a restart changes the identity of an established cluster whose scheduler is ready.
+	var finalIdentity atomic.Pointer[clusterIdentity]
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// Probes, metrics and the peers' consensus name no cluster, and must not wait for the driver's mutex.
 		if !strings.HasPrefix(request.URL.Path, servicePrefix) &&
@@ -47,17 +48,21 @@ func (s *server) checkIdentity(next http.Handler) http.Handler {
 			next.ServeHTTP(writer, request)
 			return
 		}
-		clusterID, isEstablished := establishedID.Load().(string)
-		if !isEstablished {
-			view := s.driver.Lock()
-			clusterID, isEstablished = view.State.ClusterID(), view.Core.IsEstablished()
-			view.Unlock()
-			if isEstablished {
-				establishedID.Store(clusterID)
+		identity := finalIdentity.Load()
+		isFinal := identity != nil
+		if !isFinal {
+			isReady := s.checkReady() == nil
+			identity = s.readIdentity()
+			if isFinal = isReady && identity.isEstablished; isFinal {
+				finalIdentity.Store(identity)
 			}
 		}
 		caller, authorizationError := s.process.Credentials.Authorize(request.TLS)
-		isMember, err := s.compareIdentity(request, clusterID, isEstablished)
+		addresses := s.process.Node.GetAdvertisedAddresses()
+		isMember, err := s.compareIdentity(request, identity.clusterID, identity.isEstablished)
+		if err == nil {
+			err = identity.checkBranch(request, addresses[:])
+		}
 		// A peer forwards calls that it has checked. A declaration is what gives its caller the copy ID.
 		if err != nil && caller.Role != pki.RoleScheduler &&
 			request.URL.Path != api.SchedulerServiceDeclareCopyProcedure {
@@ -68,14 +73,50 @@ func (s *server) checkIdentity(next http.Handler) http.Handler {
 			) // The client is gone.
 			return
 		}
-		if isMember && authorizationError == nil && s.checkReady() == nil {
-			addresses := s.process.Node.GetAdvertisedAddresses()
-			if writer.Header().Set(addresslist.Header, strings.Join(addresses[:], ",")); isEstablished {
-				writer.Header().Set(addresslist.ClusterIDHeader, clusterID)
+		if isMember && err == nil && authorizationError == nil && s.checkReady() == nil {
+			writer.Header().Set(addresslist.Header, strings.Join(addresses[:], ","))
+			if isFinal {
+				writer.Header().Set(addresslist.ClusterIDHeader, identity.clusterID)
+				if identity.branchID != "" {
+					writer.Header().Set(addresslist.BranchIDHeader, identity.branchID)
+				}
 			}
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+// clusterIdentity is what a scheduler compares with the headers of a request.
+type clusterIdentity struct {
+	clusterID, branchID string
+	isEstablished       bool
+}
+
+func (s *server) readIdentity() *clusterIdentity {
+	view := s.driver.Lock()
+	defer view.Unlock()
+	identity := &clusterIdentity{clusterID: view.State.ClusterID(), isEstablished: view.Core.IsEstablished()}
+	if start := view.Catalog().BranchStart(); start != 0 {
+		identity.branchID = strconv.FormatUint(start, 10)
+	}
+	return identity
+}
+
+// checkBranch refuses a caller that nothing links to these schedulers but a former address. They may be a clone of
+// its cluster, or be about to become one. At its current addresses, a caller follows a restored cluster.
+func (c *clusterIdentity) checkBranch(request *http.Request, addresses []string) error {
+	if !addresslist.ExpectsOtherSchedulers(request, addresses) ||
+		c.isEstablished && c.branchID == request.Header.Get(addresslist.BranchIDHeader) {
+		return nil
+	}
+	return fmt.Errorf(
+		"the scheduler at %s belongs to the cluster at %v, which is empty, or was restored or moved separately from "+
+			"the one that the caller expects at %.300q; if it replaces that one, "+
+			"delete schedulers.json in the caller's credentials directory, and restart the caller",
+		request.Host,
+		addresses,
+		request.Header.Get(addresslist.ExpectedHeader),
+	)
 }
 
 // compareIdentity returns false without an error for a request that is served, although its caller may belong to

@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -16,6 +18,29 @@ func (c *Catalog) RecordEpochEnd(nextStart uint64, acceptsLoss bool) {
 	if c.epochEnds = append(slices.Clip(c.epochEnds), end); acceptsLoss {
 		c.rolledBackNumber = 0
 	}
+}
+
+// RecordBranch marks the last RecordEpochEnd as one after which other schedulers may continue the former epoch.
+func (c *Catalog) RecordBranch() {
+	if last := len(c.epochEnds) - 1; last >= 0 {
+		end := proto.CloneOf(c.epochEnds[last])
+		end.StartsBranch = true
+		c.epochEnds = append(slices.Clip(c.epochEnds[:last]), end)
+	}
+}
+
+// BranchStart is the first number after the last accepted loss or RecordBranch, or zero without either.
+// A clone that has the ID of its source has begun with one of them. No automatic recovery in place changes it.
+func (c *Catalog) BranchStart() (start uint64) {
+	for _, lost := range c.lostHistories {
+		start = max(start, lost.GetNextNumber())
+	}
+	for _, end := range c.epochEnds {
+		if end.GetStartsBranch() {
+			start = max(start, end.GetNextStart())
+		}
+	}
+	return start
 }
 
 // RecordRollback sets RolledBackNumber.

@@ -120,6 +120,7 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 	}
 	if mayBeCopy {
 		state.Catalog().InheritUploads()
+		state.Catalog().RecordBranch()
 	}
 	return m.sealArchive(ctx, recovery, found, head, state, payload)
 }

@@ -2,6 +2,7 @@
 //
 // Each request names the caller's copy ID, and a scheduler of another cluster refuses it without
 // announcing anything. So no address identifies a cluster, and every known one may be dialed.
+// A clone that was not declared a copy has its source's IDs, and differs by its branch ID.
 //
 // Configured addresses can be those of proxies, which an announcement must not
 // bypass. So a list accepts an announcement only from an address that it contains.
@@ -26,6 +27,8 @@ type Record struct {
 	Learned []string `json:"learned"`
 	// ClusterID is that of the last cluster in use that has answered.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// BranchID is the BranchIDHeader of that answer.
+	BranchID string `json:"branch_id,omitempty"`
 }
 
 // Config describes a List.
@@ -58,7 +61,8 @@ func New(config Config) *List {
 	if isNewlyNamed := stored.IsDefault &&
 		!config.IsDefault; AreEqual(stored.Configured, config.Addresses) && stored.CopyID == config.CopyID &&
 		!isNewlyNamed {
-		if list.record.ClusterID = stored.ClusterID; len(stored.Learned) > 0 {
+		list.record.ClusterID, list.record.BranchID = stored.ClusterID, stored.BranchID
+		if len(stored.Learned) > 0 {
 			list.record.Learned = stored.Learned
 		}
 	}
@@ -143,6 +147,15 @@ func (l *List) learnClusterID(clusterID string, logger *slog.Logger) {
 	defer l.mutex.Unlock()
 	if clusterID != "" && clusterID != l.record.ClusterID {
 		l.record.ClusterID = clusterID
+		l.saveRecord(logger)
+	}
+}
+
+func (l *List) learnBranchID(branchID string, logger *slog.Logger) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if branchID != l.record.BranchID {
+		l.record.BranchID = branchID
 		l.saveRecord(logger)
 	}
 }

@@ -20,10 +20,10 @@ func (m *mockScheduler) RoundTrip(request *http.Request) (*http.Response, error)
 	return &http.Response{StatusCode: http.StatusOK, Header: m.header, Body: http.NoBody}, nil
 }
 
-// callScheduler returns the header that the scheduler at address has received.
+// callScheduler returns the header that the scheduler at address has received, apart from ExpectedHeader.
 func callScheduler(t *testing.T, list *List, address string, responseHeader http.Header) http.Header {
 	require.Contains(t, list.GetAll(), address)
-	scheduler := &mockScheduler{header: responseHeader}
+	scheduler, expectedAddresses := &mockScheduler{header: responseHeader}, strings.Join(list.GetCurrent(), ",")
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+address+"/call", nil)
 	require.NoError(t, err)
 	response, err := Transport{RoundTripper: scheduler, List: list}.RoundTrip(request)
@@ -31,6 +31,8 @@ func callScheduler(t *testing.T, list *List, address string, responseHeader http
 	require.NoError(t, response.Body.Close())
 	require.Empty(t, request.Header)
 	require.Equal(t, "/call", scheduler.request.URL.Path)
+	require.Equal(t, expectedAddresses, scheduler.request.Header.Get(ExpectedHeader))
+	scheduler.request.Header.Del(ExpectedHeader)
 	return scheduler.request.Header
 }
 
@@ -109,4 +111,32 @@ func TestIdleClientReachesSchedulersThatReturnedToTheirFirstAddresses(t *testing
 	learnAll(list, "x", "x y z")
 	callScheduler(t, New(*config), "a", http.Header{Header: {"a,b,c"}})
 	assert.Equal(t, strings.Fields("a b c"), New(*config).GetAll())
+}
+
+func TestExpectsOtherSchedulers(t *testing.T) {
+	for name, test := range map[string]struct {
+		current, announced string
+		expected           bool
+	}{
+		"a caller without the header":      {"", "b y z", false},
+		"a current address":                {"a b c", "b y z", false},
+		"a proxy":                          {"a b c", "x y z", false},
+		"a fallback address of its peers":  {"a p2 p3", "p1 p2 q3", false},
+		"a fallback address alone":         {"a p2 p3", "x b z", true},
+		"a fallback address of a proxy":    {"a p2 p3", "x y z", true},
+		"all addresses of the credentials": {"x y z", "a b c", true},
+	} {
+		request := &http.Request{Host: "b", Header: http.Header{}}
+		request.Header.Set(ExpectedHeader, strings.ReplaceAll(test.current, " ", ","))
+		assert.Equal(t, test.expected, ExpectsOtherSchedulers(request, strings.Fields(test.announced)), name)
+	}
+}
+
+func TestRequestsNameTheBranchThatHasAnswered(t *testing.T) {
+	config, _ := newStoredConfig()
+	callScheduler(t, New(*config), "a", http.Header{ClusterIDHeader: {"cluster"}, BranchIDHeader: {"7"}})
+	for _, responseHeader := range []http.Header{{}, {ClusterIDHeader: {"cluster"}}} {
+		assert.Equal(t, "7", callScheduler(t, New(*config), "a", responseHeader).Get(BranchIDHeader))
+	}
+	assert.Empty(t, callScheduler(t, New(*config), "a", nil).Get(BranchIDHeader))
 }

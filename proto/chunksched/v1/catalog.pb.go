@@ -2480,10 +2480,12 @@ func (x *LostHistory) GetNextNumber() uint64 {
 type EpochEnd struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first numbers of that epoch and of the next.
-	EpochStart    uint64 `protobuf:"varint,1,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
-	NextStart     uint64 `protobuf:"varint,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
-	LastSequence  uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	LastNumber    uint64 `protobuf:"varint,4,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	EpochStart   uint64 `protobuf:"varint,1,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
+	NextStart    uint64 `protobuf:"varint,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	LastSequence uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastNumber   uint64 `protobuf:"varint,4,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	// The next epoch began at other addresses or on another archive, so the former schedulers may still run.
+	StartsBranch  bool `protobuf:"varint,5,opt,name=starts_branch,json=startsBranch,proto3" json:"starts_branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2544,6 +2546,13 @@ func (x *EpochEnd) GetLastNumber() uint64 {
 		return x.LastNumber
 	}
 	return 0
+}
+
+func (x *EpochEnd) GetStartsBranch() bool {
+	if x != nil {
+		return x.StartsBranch
+	}
+	return false
 }
 
 type CatalogDataset struct {
@@ -3999,7 +4008,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +
-	"nextNumber\"\x90\x01\n" +
+	"nextNumber\"\xb5\x01\n" +
 	"\bEpochEnd\x12\x1f\n" +
 	"\vepoch_start\x18\x01 \x01(\x04R\n" +
 	"epochStart\x12\x1d\n" +
@@ -4007,7 +4016,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"next_start\x18\x02 \x01(\x04R\tnextStart\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1f\n" +
 	"\vlast_number\x18\x04 \x01(\x04R\n" +
-	"lastNumber\"\xc4\x03\n" +
+	"lastNumber\x12#\n" +
+	"\rstarts_branch\x18\x05 \x01(\bR\fstartsBranch\"\xc4\x03\n" +
 	"\x0eCatalogDataset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\n" +
