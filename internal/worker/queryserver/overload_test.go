@@ -94,7 +94,7 @@ func TestUploadLimitFinishesAdmittedReadsAndRefusesTheRest(t *testing.T) {
 			requests.Go(func() {
 				writtenAt := time.Now()
 				checkPause := func(context.Context) {
-					assert.Less(t, time.Since(writtenAt), time.Second)
+					assert.Less(t, time.Since(writtenAt), 220*time.Millisecond, "a pause exceeds two rounds")
 					writtenAt = time.Now()
 				}
 				status := f.observeRequest(t.Context(), http.MethodGet, "1", "gateway", checkPause)
@@ -106,13 +106,14 @@ func TestUploadLimitFinishesAdmittedReadsAndRefusesTheRest(t *testing.T) {
 				}
 			})
 		}
-		time.Sleep(time.Second)
+		// The admitted reads have a second left, so an audit that waits for them exceeds its bound.
+		time.Sleep(200 * time.Millisecond)
 		startedAt := time.Now()
 		assert.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "1", "", "Role", "scheduler").Code)
-		assert.Less(t, time.Since(startedAt), time.Second)
+		assert.Less(t, time.Since(startedAt), 250*time.Millisecond, "the audit has less than half of the limit")
 		requests.Wait()
-		// The admitted reads keep the limit in use for a second.
-		assert.GreaterOrEqual(t, completeCount.Load()*int64(len(generateRows(0, 1000))), int64(1e6))
+		// A read of 100 kB is admitted behind 0.5 s of the limit and seven times its own size, which are 12 others.
+		assert.GreaterOrEqual(t, completeCount.Load(), int64(13))
 	})
 }
 
