@@ -65,10 +65,10 @@ func startGateway(t testing.TB, cluster *fakecluster.Cluster) *testGateway {
 	return launchGateway(t, cluster, gateway.Config{}).waitUntilCurrent()
 }
 
-// waitUntilCurrent waits until the gateway serves the cluster's newest snapshot.
+// waitUntilCurrent waits until the gateway serves the cluster's newest snapshot, and has warmed its connections.
 func (g *testGateway) waitUntilCurrent() *testGateway {
 	path := fmt.Sprint("/v1/datasets?min_snapshot=", g.cluster.Snapshot().Number())
-	g.waitUntil(func() bool { return g.get(path).status == http.StatusOK })
+	g.waitUntil(func() bool { return g.get(path).status == http.StatusOK && g.get("/readyz").status == http.StatusOK })
 	return g
 }
 
