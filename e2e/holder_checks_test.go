@@ -229,6 +229,50 @@ func TestJoinReplacesAWrongRoot(t *testing.T) {
 	})
 }
 
+// The root of a chunk in parts is unconfirmed until its join, so it must not select cached values of another chunk.
+func TestRootOfAnotherChunkDoesNotSelectItsCachedSchema(t *testing.T) {
+	files := listSampleFilesOfEachFormat(t)
+	file := files[1]
+	other := sampleFile{"other", format.Parquet, formattest.EncodeParquet(t, []struct {
+		Key   int64 `parquet:"key"`
+		Index int64 `parquet:"index"`
+		Extra int64 `parquet:"column_of_other"`
+	}{{}})}
+	c := startPathCluster(t, "parts", []sampleFile{file, other}, nil)
+	describeDataset := func(name string) string {
+		status, body := fetchText(t, c.gateway.URL+"/v1/datasets/"+name)
+		require.Equal(t, http.StatusOK, status, body)
+		return body
+	}
+	c.runCommand("%s", c.prepareCommand(other))
+	require.Contains(t, describeDataset(other.name), "column_of_other")
+
+	command := c.prepareCommand(file)
+	described := describeAsValid(t, file, c.originURL+"/"+file.name, pathPartSize)
+	described.Root = fmt.Sprintf("%x", blake3.Sum256([]byte(other.content)))
+	parts.UpdateDigest(described)
+	c.writeRecord(described)
+	c.runCommand("%s", command)
+	assert.NotContains(t, describeDataset(file.name), "column_of_other")
+}
+
+// The workers have every part, from a former version with the same URL, so none of them reads the object.
+func TestPartsOfAnObjectThatWasOverwrittenSinceAFormerVersionStayInvisible(t *testing.T) {
+	file := listSampleFilesOfEachFormat(t)[3]
+	c := startPathCluster(t, "parts", []sampleFile{file}, nil)
+	c.runCommand("dataset create events --replicas 1 --format opaque")
+	c.writeRecord(describeAsValid(t, file, c.originURL+"/"+file.name, pathPartSize))
+	c.runCommand(correctionCommand, file.name)
+	c.runCommand("chunk delete events --range 0:%d --force --wait", pathRowCount)
+
+	c.writeFile("objects/"+file.name, "x"+file.content[1:])
+	assert.Contains(t, c.runFailingCommand(correctionCommand, file.name), "SHA-256")
+	assert.Empty(t, c.listChunks())
+
+	c.writeFile("objects/"+file.name, file.content)
+	c.runCommand(correctionCommand, file.name)
+}
+
 func TestStoredRowCountsNeedNoObjectAndNoHolder(t *testing.T) {
 	c := startImportCluster(t)
 	c.statesTables = true

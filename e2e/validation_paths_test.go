@@ -104,6 +104,7 @@ type pathCluster struct {
 	workspace
 	path, originURL string
 	validFiles      []sampleFile
+	gateway         node
 	// schedulerBytes counts the bytes of objects that schedulers have received, without the 404 of a probe.
 	schedulerBytes *atomic.Int64
 }
@@ -133,7 +134,8 @@ func startPathCluster(t *testing.T, path string, valid, invalid []sampleFile) pa
 	case "adoption":
 		worker = newWorkerSpec("--adopt", c.getPath("objects"))
 	}
-	cluster, _ := c.openCluster(config)
+	cluster, gateway := c.openCluster(config)
+	c.gateway = gateway
 	for range workerCount {
 		addNode(t, cluster, worker)
 	}

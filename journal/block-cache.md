@@ -6,7 +6,7 @@ Gateways neither cached nor merged reads. Two hundred readers of one table made 
 
 ## Design
 
-`internal/routing/blockcache` lies between `Query.OpenBytes` or `OpenRows` and the replica stream. Its key is the root that proved a block, so a part's blocks are not its chunk's, and a revert finds the blocks of the first version. It has no notion of freshness: a query pins its snapshot and checks the lease before it names a root, and every read checks the query's deadline.
+`internal/routing/blockcache` lies between `Query.OpenBytes` or `OpenRows` and the replica stream. Its key is the root that proved a block, with the object's SHA-256, so a part's blocks are not its chunk's, and a revert finds the blocks of the first version. It has no notion of freshness: a query pins its snapshot and checks the lease before it names a root, and every read checks the query's deadline.
 
 | question | chosen | not built, and why |
 | --- | --- | --- |

@@ -19,6 +19,8 @@ The chain proves the bytes on the workers, not those in the origin. The first co
 
 **Wrong guess:** that a refused part fails its change. The planner abandons the parts, because their holders may lie, and then needs up to six whole downloads. With a wrong state and a right object, it published the whole copies without a word. Now refusals by two operators start one read, which names the part. In the tests, a flipped byte fails 2 s after its submission instead of 17 s.
 
+Two more assumptions were wrong. A former version with the same URL and bytes was taken as a check of the object, so an object that had been overwritten since became visible from held parts. It now needs the attestation or the read too. And gateways keyed their caches by the root, which a chunk in parts only states: with another chunk's root, it got that chunk's schema, or its blocks. The keys now include the SHA-256, and a query that has pinned a replaced root stays on the parts.
+
 ## Row counts
 
 The publisher states each table's rows. Holders compare them, so a count that is too high passes the guard and then fails its change. If all counts are known, the resolver compares them, and there is no check at all for JSON Lines.

@@ -49,8 +49,8 @@ func (q *Query) openBlocks(ctx context.Context, chunk *Chunk, target readTarget)
 		return q.openStream(ctx, chunk, target)
 	}
 	request := blockcache.Request{
-		Key: blockcache.Key{Root: chunk.Root, Size: chunk.Size}, From: target.from, To: target.to, BytesPerKey: 1,
-		Source: &blockSource{q, chunk, target},
+		Key:  blockcache.Key{Root: chunk.Root, SHA256: chunk.SHA256, Size: chunk.Size},
+		From: target.from, To: target.to, BytesPerKey: 1, Source: &blockSource{q, chunk, target},
 	}
 	if target.kind == kindRows {
 		request.Key.KeyField, request.BytesPerKey = cmp.Or(target.keyField, rows.DefaultKeyField), getBytesPerKey(chunk)

@@ -18,7 +18,7 @@ func (q *Query) openProven(ctx context.Context, chunk *Chunk, target readTarget)
 	if q.snapshot.RetainedParts(chunk) == nil {
 		return q.openBlocks(ctx, chunk, target)
 	}
-	if q.snapshot.Parts(chunk) != nil && !hasWholeCopies(q.router.selector.Snapshot(), chunk) {
+	if q.snapshot.Parts(chunk) != nil && !q.canVerifyWholeCopies(chunk) {
 		target.countWholeRead = sync.OnceFunc(func() { q.router.reads.countRead(chunk.Version) })
 		return q.openParts(ctx, chunk, target, true)
 	}
@@ -55,6 +55,18 @@ func hasWholeCopies(newest *Snapshot, chunk *Chunk) bool {
 	return current != nil && len(current.Replicas) > 0 && newest.Parts(current) == nil
 }
 
+// isRootReplaced reports whether the root of chunk, which its parts do not prove, has been found wrong since.
+func isRootReplaced(newest *Snapshot, chunk *Chunk) bool {
+	current := newest.Version(chunk.Version)
+	return current != nil && current.Root != chunk.Root
+}
+
+// canVerifyWholeCopies is hasWholeCopies for a read that needs a Merkle proof under the pinned root.
+func (q *Query) canVerifyWholeCopies(chunk *Chunk) bool {
+	newest := q.router.selector.Snapshot()
+	return hasWholeCopies(newest, chunk) && !isRootReplaced(newest, chunk)
+}
+
 // partTarget names the same piece of an answer in a part and in its whole chunk.
 type partTarget struct{ inPart, inWhole readTarget }
 
@@ -84,13 +96,13 @@ func selectParts(parts []*Chunk, target readTarget) (selected []*Chunk, targets 
 
 // openPiece opens the piece of an answer that one part has. Retired parts are not repaired, and whole copies can be lost too.
 func (q *Query) openPiece(ctx context.Context, whole, part *Chunk, target partTarget) (answerStream, error) {
-	if hasWholeCopies(q.router.selector.Snapshot(), whole) {
+	if q.canVerifyWholeCopies(whole) {
 		stream, err := q.openBlocks(ctx, whole, target.inWhole)
 		return newFallbackStream(stream, err, func(error) (answerStream, error) { return q.openBlocks(ctx, part, target.inPart) })
 	}
 	stream, err := q.openBlocks(ctx, part, target.inPart)
 	return newFallbackStream(stream, err, func(cause error) (answerStream, error) {
-		if len(q.rankReplicas(whole)) == 0 {
+		if len(q.rankReplicas(whole)) == 0 || isRootReplaced(q.router.selector.Snapshot(), whole) {
 			return nil, fmt.Errorf("%w (a part of version %d)", cause, whole.Version)
 		}
 		return q.openBlocks(ctx, whole, target.inWhole)

@@ -100,6 +100,33 @@ func TestReadOfARetiredPartContinuesOnAWholeCopy(t *testing.T) {
 	assert.True(t, string(fakecluster.FormatRows(wholeVersion, 10007, partsEnd)) == answer)
 }
 
+// Parts do not prove the root of their chunk, and a query can outlast the replacement of a wrong one.
+func TestQueryThatHasPinnedAWrongRootReadsNoOtherChunk(t *testing.T) {
+	const keyCount = 5000
+	r := startRouter(t, nil, cachingConfig)
+	query, other := r.pinNewest()
+	_, err := readWholeAnswer(query.OpenBytes(t.Context(), other, 0, other.Size))
+	require.NoError(t, err)
+
+	version := r.cluster.PutChunkInParts(partsStart, partsStart+keyCount/2, partsStart+keyCount)
+	root := r.cluster.Snapshot().Version(version).Root
+	r.cluster.SetRoot(version, other.Root)
+	query, _ = r.pinNewest()
+	chunk := query.Snapshot().Version(version)
+	require.Equal(t, other.Size, chunk.Size)
+	r.cluster.SetRoot(version, root)
+	r.cluster.JoinParts(version)
+	r.pinNewest()
+
+	r.cluster.SetFaults(func(_ *fakecluster.Worker, requested uint64) (fault fakecluster.Fault) {
+		assert.NotEqual(t, version, requested, "the proof of a whole copy would fail under the pinned root")
+		return fault
+	})
+	answer, err := readWholeAnswer(query.OpenBytes(t.Context(), chunk, 0, chunk.Size))
+	require.NoError(t, err)
+	assert.True(t, string(fakecluster.FormatRows(version, partsStart, partsStart+keyCount)) == answer)
+}
+
 func TestEngineQueryWaitsForWholeCopies(t *testing.T) {
 	for name, test := range map[string]struct {
 		endWait         func(*fakecluster.Cluster)

@@ -77,7 +77,7 @@ func (s *IndexScanner) ScanChunk(
 	if err := q.checkChunk(chunk); err != nil {
 		return scan.IndexAnswer{}, err
 	}
-	if q.snapshot.Parts(chunk) != nil && !hasWholeCopies(q.router.selector.Snapshot(), chunk) {
+	if q.snapshot.Parts(chunk) != nil && !q.canVerifyWholeCopies(chunk) {
 		return scan.IndexAnswer{}, fmt.Errorf("%w: the chunk is still in parts", scan.ErrNeedsPages)
 	}
 	q.router.reads.countRead(chunk.Version)

@@ -33,9 +33,10 @@ type chunkSchema struct {
 	Tables  map[string]*chunkSchema `json:"tables,omitempty"`
 }
 
+// schemaKey has the SHA-256, because the root of a chunk in parts is unconfirmed and may be that of another chunk.
 type schemaKey struct {
-	root   [32]byte
-	format string
+	root, sha256 [32]byte
+	format       string
 }
 
 type schemaCache = lru.Cache[schemaKey, *chunkSchema]
@@ -86,7 +87,7 @@ func serveDataset(e *exchange) error {
 // describeSchema returns nil while the chunk's format is unknown.
 func (e *exchange) describeSchema(chunk *router.Chunk) (*chunkSchema, error) {
 	described := &chunkSchema{Format: format.GetName(chunk.Format)}
-	key := schemaKey{chunk.Root, described.Format}
+	key := schemaKey{chunk.Root, chunk.SHA256, described.Format}
 	switch cached, isCached := e.server.schemas.Get(key); {
 	case isCached:
 		return cached, nil

@@ -14,7 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/router"
 )
 
-// maxCachedChecksums take about 5 MiB.
+// maxCachedChecksums take about 7 MiB.
 const maxCachedChecksums = 1 << 15
 
 // directoryCacheSize holds about 25,000 directories of three tables. They are apart from the blocks, because each read
@@ -29,8 +29,9 @@ func getDirectoryKey(chunk *router.Chunk) blockcache.ValueKey {
 // as long as one range. For a larger one, it first asks the workers for the CRC-32.
 const maxDownloadedTableSize = 1 << 20
 
+// tableIdentity has the SHA-256 for the reason that schemaKey has it.
 type tableIdentity struct {
-	root         [32]byte
+	root, sha256 [32]byte
 	offset, size int64
 }
 
@@ -48,7 +49,7 @@ func newVerifiedTableSet() *verifiedTableSet {
 
 // verifyTable repeats a check that v0.4.0 did not make at the publication. It is safe for concurrent use.
 func (e *exchange) verifyTable(ctx context.Context, chunk *router.Chunk, table format.Table) error {
-	tables, identity := e.server.verifiedTables, tableIdentity{chunk.Root, table.Offset, table.Size}
+	tables, identity := e.server.verifiedTables, tableIdentity{chunk.Root, chunk.SHA256, table.Offset, table.Size}
 	if table.Checksum == 0 || table.Size == 0 {
 		return nil
 	}

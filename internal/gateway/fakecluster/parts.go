@@ -32,6 +32,14 @@ func (c *Cluster) JoinParts(version uint64) {
 	c.Publish(delta)
 }
 
+// SetRoot publishes another root for a visible version.
+func (c *Cluster) SetRoot(version uint64, root [32]byte) {
+	current := c.Snapshot()
+	chunk := encodeChunk(current.Version(version), 0)
+	chunk.Root = root[:]
+	c.Publish(&pb.SnapshotDelta{LastVersion: current.LastVersion(), Chunks: []*pb.RoutingChunk{chunk}})
+}
+
 // AnnounceJoin tells the connected gateways that workerIDs are building whole copies of version.
 func (c *Cluster) AnnounceJoin(version uint64, workerIDs ...uint32) {
 	c.mutex.Lock()

@@ -30,7 +30,9 @@ const (
 // Key names the bytes or the rows of one object.
 type Key struct {
 	Root proof.Root
-	Size int64
+	// SHA256 separates a chunk in parts, whose root is unconfirmed, from the object that really has that root.
+	SHA256 [32]byte
+	Size   int64
 	// KeyField is empty for bytes. Otherwise, ranges are those of that field's keys.
 	KeyField string
 }

@@ -93,11 +93,11 @@ func (v Version) HasPartClaims() bool {
 	return v.HasParts() && v.Parts()[0].PartClaims() != nil
 }
 
-// ArePartsReadFromObject reports whether the first copy of each part has come from the origin, or
-// else a former version has shown that the object has its SHA-256.
+// ArePartsReadFromObject reports whether the first copy of each part has come from the origin. A former
+// version's check does not replace that, because the object may have been overwritten since.
 func (s *State) ArePartsReadFromObject(version Version) bool {
 	// With a patch, workers may reuse held parts until a scheduler's check ends.
-	return s.needsObjectRead(version) && version.Patch() == nil || s.wasObjectVerified(version)
+	return s.needsObjectRead(version) && version.Patch() == nil
 }
 
 // PartCharges sums the charges of all replicas of parts, including the retained ones.
