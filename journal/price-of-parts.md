@@ -48,6 +48,19 @@ Counting the workers that have a repair lowered the slowest correction of two of
 Without that rule, whole copies take 85 to 145 s instead of 420 to 1,560 s during a repair, which is up to 3% slower. But joins then share their priority with the next correction:
 the p99 of `small.yaml` rose from 1.8 to 3.3 s, in the mean of eight seeds.
 
+### The limit of that rule
+
+On an overloaded machine, two joins of `small.yaml` took 22 s, which is a violation of P11. They had been incomplete for 8 s when the schedulers all but stopped committing for 15 s. The guess was that joins queue behind parts. It was wrong: that run preceded that order, which does not apply to yielding joins either.
+A trace in `sim` shows the first term: corrections and repairs preempt a join's running download, for as long as they continue. So a join now yields for two repair delays, by the committed age of its version, and then has the priority of a correction.
+
+| `sim`, `small.yaml`, 16 seeds | no limit | two repair delays | one |
+| --- | --- | --- | --- |
+| slowest join, s | 12.5 | 11.2 | 9.7 |
+| the same, with all schedulers paused for 12 s | 22.7 | 21.4 | 19.0 |
+| mean of the corrections' p99, s | 2.13 | 2.42 | 3.35 |
+
+One delay costs as much as no rule. The limit matters most in a long repair, behind which the join of `TestJoinInASmallFleetOvertakesALongRepair` took 22 s, and now takes under 12 s. A stall of the schedulers still adds its whole length.
+
 ## Left as it is: `fleet-1000`
 
 Its slowest repairs are planned waits for joiners, on which a join now runs for 4.7 s where a whole copy took 3.9 s. Spares are a seventh of a correction's bytes.

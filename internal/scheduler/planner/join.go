@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
@@ -12,15 +13,36 @@ import (
 // A version that is visible through its parts is joining: it gets its whole copies from the
 // parts' holders, by the rules of a pending version.
 
-// getJoinReason lets a join yield to corrections and repairs in a small fleet, of which its downloads and
-// uploads would occupy a large share. Elsewhere it precedes repairs, because parts multiply the risk of an outage.
-// It never yields in a fleet with an engine, where queries and the next correction wait for it.
+// getJoinReason returns the priority of a join. Unless it yields, it precedes repairs, because parts multiply the
+// risk of an outage.
 func (t *taskTable) getJoinReason(version placement.Version) pb.Reason {
-	const maxFleetShare = 1.0 / 8
-	if !t.State.HasEngines() && float64(2*version.Floor()) > maxFleetShare*float64(len(t.fleet.Nodes)) {
+	if t.getRemainingYieldTime(version) > 0 {
 		return priority.LargeChange
 	}
 	return priority.SmallChange
+}
+
+// getRemainingYieldTime returns for how long a join still yields to corrections and repairs. It does in a small fleet,
+// of which its downloads and uploads would occupy a large share, for maxRepairDelays after its publication. Without
+// that limit, they would preempt it for as long as they continue. It never yields in a fleet with an engine, where
+// queries and the next correction wait for it. See journal/price-of-parts.md.
+func (t *taskTable) getRemainingYieldTime(version placement.Version) time.Duration {
+	const maxFleetShare, maxRepairDelays = 1.0 / 8, 2
+	if t.State.HasEngines() || float64(2*version.Floor()) <= maxFleetShare*float64(len(t.fleet.Nodes)) {
+		return 0
+	}
+	// GetCommitAge does not exceed one retention.
+	limit := min(maxRepairDelays*t.Settings.RepairDelay, t.State.Retention())
+	return max(limit-t.State.GetCommitAge(version.VisibleFrom()), 0)
+}
+
+// scheduleJoinPromotion sets a timer for the review that raises the priority of a yielding join.
+func (t *taskTable) scheduleJoinPromotion(task *task) {
+	if remaining := t.getRemainingYieldTime(task.version); remaining > 0 && t.Now >= task.promotionAt {
+		// The committed time advances about once in a heartbeat_interval.
+		task.promotionAt = t.Now + max(remaining, t.Settings.HeartbeatInterval)
+		t.timers.Push(task.promotionAt, task)
+	}
 }
 
 // shouldJoinFromOrigin applies the rule of mass repairs: while they use every budget, the uploads of the parts' holders

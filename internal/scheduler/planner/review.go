@@ -60,6 +60,7 @@ func (v *reviewer) review(task *task) {
 	c := v.tasks.classifyReplicas(task)
 	switch {
 	case fleet.IsJoining(version):
+		v.tasks.scheduleJoinPromotion(task)
 		v.joinParts(task, &c)
 	case version.Phase() == catalog.Visible:
 		v.updateListing(task, &c)

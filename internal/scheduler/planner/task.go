@@ -97,6 +97,8 @@ type task struct {
 	isAwaitingSpace bool
 	// lacksJoinCapacity means that no worker could hold its next whole copy, even after all drops.
 	lacksJoinCapacity bool
+	// promotionAt is the time of the last timer that scheduleJoinPromotion has set.
+	promotionAt time.Duration
 
 	// unreliableHolder was silent when a draining worker's copy had to be listed again; see relisting.go.
 	unreliableHolder placement.Worker
