@@ -34,5 +34,6 @@ A fixed 1% of each disk, the prototype, had 3.8 s and 4,837 chunks in the first 
 
 ## What remains
 
+- **The reserve shrinks while the fleet stays overfull.** The correction of a chunk below its floor takes three copies and frees two, and repairs take whatever exceeds one disk's share. On real processes, four full workers of 13 MB served five and seven corrections in two runs, and then none. Only the retirement of another chunk's replica could restore the reserve.
 - Appends grow the data, so they wait on a full fleet: 2,257 s in the first column, as before.
 - `small-full-fleet.yaml` has 2 to 4% of free space after its bursts, about 1 MB on each worker, and a chunk of 4 MB waits for deletions. Starting it at once, and taking each slot as it is freed, changed the p99 of seeds 1, 3, 4 and 5 from 4.6, 10.7, 3.5 and 4.5 s to 4.6, 5.7, 3.5 and 4.5 s, and the worst case from 21 s to 13 s. Before the reserve, seeds 1 and 3 had 4.8 and 6.4 s. On real processes, one run of seed 1 had a p99 of 4.8 s and a worst case of 19 s, at a load average of 70 to 200. Seeds 2 and 6 have, in `sim`, a p99 of 44 to 76 s, before and after.
