@@ -128,6 +128,11 @@ func runMigration(w workspace, m migration) {
 	var hashCount atomic.Int64
 	checksByKey := make([]struct{ sizeCount, hashCount atomic.Int64 }, m.objectCount)
 	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodHead && request.URL.Path == "/probe" {
+			// The leader tests whether the origin answers.
+			writer.WriteHeader(http.StatusNotFound)
+			return
+		}
 		key, err := strconv.Atoi(strings.TrimSuffix(request.URL.Path[1:], ".jsonl"))
 		assert.NoError(t, err)
 		switch {

@@ -177,6 +177,9 @@ Each file records one decision: the problem, the options with their numbers, and
 - [separate-machines](separate-machines.md): power loss, packet loss and wrong clocks.
 - [two-sites](two-sites.md): the main load on two sites, 80 ms apart.
 - [three-sites](three-sites.md): edits, rewrites, power losses and 125,000 queries a second on separate machines, and the simulator's calibration.
+- [three-sites-before-and-after](three-sites-before-and-after.md): appends, rewrites and edits against v0.5.0, on an idle machine.
+- [simulating-the-target](simulating-the-target.md): where the simulator spends its time at 6.5 million chunks.
+- [open-findings-of-v0.6.0](open-findings-of-v0.6.0.md): failing seeds and findings that have no fix yet.
 - [full-size-baseline](full-size-baseline.md): v0.5.0 with 2,016 workers and 300 gateways on three continents.
 
 ## Reviews

@@ -8,8 +8,8 @@ import (
 
 func newLeaderCommand() *cobra.Command {
 	return newParentCommand("leader", "Move the leadership of the schedulers", bindClientCommand(&cobra.Command{
-		Use:     "transfer [NAME]",
-		Short:   "Hand leadership to the named scheduler, or to the most up-to-date follower",
+		Use:   "transfer [NAME]",
+		Short: "Hand leadership to the named scheduler, or to the most up-to-date follower",
 		Long: `Hand leadership to the named scheduler, or to the most up-to-date follower. It stays there until
 the next election. Otherwise it moves by itself to the scheduler on which changes are fastest.`,
 		Example: "  chunksched leader transfer scheduler-2",

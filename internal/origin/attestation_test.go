@@ -72,12 +72,13 @@ func TestS3ChecksumCountsOnlyIfTheStoreRefusesAWrongOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const prefix = "X-Amz-Checksum-"
 			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				if request.Method == http.MethodPut && (request.Header.Get("Content-MD5") != "" || request.Header.Get("If-None-Match") != "*") {
+				switch {
+				case request.Method == http.MethodPut && (request.Header.Get("Content-MD5") != "" || request.Header.Get("If-None-Match") != "*"):
 					// R2 refuses two checksums, and a bucket's policy can require the condition.
 					http.Error(writer, formatS3Error("InvalidRequest", ""), http.StatusBadRequest)
-				} else if request.Header.Get(prefix+store.refusedAlgorithm) != "" {
+				case request.Header.Get(prefix+store.refusedAlgorithm) != "":
 					http.Error(writer, formatS3Error(store.refusalCode, ""), http.StatusBadRequest)
-				} else if request.Header.Get(prefix+"Mode") == "ENABLED" {
+				case request.Header.Get(prefix+"Mode") == "ENABLED":
 					writer.Header().Set(prefix+store.algorithm, store.checksum)
 					writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
 					writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))

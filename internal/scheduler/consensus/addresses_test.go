@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func (c *testCluster) startEmptyAt(name, address string) *testProcess {
+func (c *testCluster) startEmptyAtNewAddress(name string) *testProcess {
 	config := c.buildConfig(name)
-	config.AdvertiseAddress, config.Directory = address, c.t.TempDir()
+	config.AdvertiseAddress, config.Directory = "new:1", c.t.TempDir()
 	return c.startProcess(config)
 }
 
@@ -18,7 +18,7 @@ func TestReplacementAtANewAddressJoinsRunningSurvivors(t *testing.T) {
 		leader, replaced, survivor := c.startAll()
 		c.commit(leader, "first")
 		c.stop(replaced)
-		c.processes[replaced] = c.startEmptyAt(replaced, "new:1")
+		c.processes[replaced] = c.startEmptyAtNewAddress(replaced)
 		c.requireCommands("first")
 		require.Contains(t, leader.ListMembers(t.Context()), Member{Name: replaced, Address: "new:1", State: StateFollower, SafeToRestart: true, SafeToRestartProcess: true})
 
@@ -53,7 +53,7 @@ func TestAnnouncedAddressDoesNotBypassAPartition(t *testing.T) {
 func TestSecondProcessWithTheSameNameIsRefused(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, follower, _ := c.startAll()
-		duplicate := c.startEmptyAt(follower, "new:1")
+		duplicate := c.startEmptyAtNewAddress(follower)
 		defer c.stopProcess(duplicate)
 		time.Sleep(settleTime)
 		require.Nil(t, duplicate.raft.Load())
@@ -136,7 +136,7 @@ func TestCopyWithAReplacedPeersFormerAddressDoesNotAdvertiseItsSource(t *testing
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, replaced, survivor := c.startAll()
 		c.stop(replaced)
-		c.processes[replaced] = c.startEmptyAt(replaced, "new:1")
+		c.processes[replaced] = c.startEmptyAtNewAddress(replaced)
 		c.commit(leader, "first")
 		c.requireCommands("first")
 		c.stop(survivor)
@@ -154,7 +154,7 @@ func TestMovedPeerIsFoundAgainAfterAnotherAddressHasChanged(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, replaced, survivor := c.startAll()
 		c.stop(replaced)
-		c.processes[replaced] = c.startEmptyAt(replaced, "new:1")
+		c.processes[replaced] = c.startEmptyAtNewAddress(replaced)
 		c.commit(leader, "first")
 		c.requireCommands("first")
 		c.stop(survivor)
