@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -140,16 +141,18 @@ func fetchRange(url, rangeHeader string) (string, error) {
 }
 
 // startReader checks every answer until the test ends.
-func (c *splitCluster) startReader() {
+func (c *splitCluster) startReader() (stopReader func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
 	var reader sync.WaitGroup
 	reader.Go(func() {
-		for ctxtime.Sleep(c.t.Context(), pollInterval) {
+		for ctxtime.Sleep(ctx, pollInterval) {
 			if _, err := c.readRevision(); c.t.Context().Err() == nil && !assert.NoError(c.t, err) {
 				return
 			}
 		}
 	})
 	c.t.Cleanup(reader.Wait)
+	return func() { cancel(); reader.Wait() }
 }
 
 func (c *splitCluster) requireServed(expectedRevision int, isSplit bool) {

@@ -37,6 +37,7 @@ func TestRollingUpgradeKeepsPartsOnRelayedWorkersReadable(t *testing.T) {
 	c.requireServed(0, true)
 
 	c.upgradeRoles(c.dev, "origin")
+	stopReader := c.startReader()
 	for _, worker := range smallWorkers {
 		c.upgradeNode(&worker)
 		waitUntilNodeIsReady(t, worker)
@@ -53,6 +54,7 @@ func TestRollingUpgradeKeepsPartsOnRelayedWorkersReadable(t *testing.T) {
 	c.waitForNewestCommandVersion()
 	c.waitForNodeLog("gateway-1", "upgrade it")
 	c.requireServed(0, true)
+	stopReader() // The only gateway restarts.
 	c.upgradeRoles(c.dev, "gateway")
 	waitForTunnels()
 	waitUntil(t, "the tunnels have returned", func() bool {

@@ -87,7 +87,7 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux.Handle(api.SchedulerServiceAuthorizeRecoveryProcedure, apiHandler)
 	mux.Handle(api.SchedulerServiceDeclareCopyProcedure, apiHandler)
 	mux.Handle("/healthz", s.process.Credentials.AnnounceClock(monitoringMux))
-	mux.Handle("/readyz", monitoringMux)
+	mux.Handle("/readyz", s.recovery.AnnounceLeader(monitoringMux))
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
 	readyServices := s.requireReady(services)
 	mux.Handle(api.IdentityServiceJoinProcedure, s.acceptOriginEarly(readyServices))

@@ -105,7 +105,10 @@ func (m *Manager) checkOwnersHaveStopped(ctx context.Context, head *archive.Head
 	probes, ctx := errgroup.WithContext(ctx)
 	for name, address := range head.Schedulers {
 		probes.Go(func() error {
-			if address == addresses[name] || !m.isSchedulerReady(ctx, name, address) {
+			if address == addresses[name] {
+				return nil
+			}
+			if _, isReady := m.probeReadiness(ctx, name, address); !isReady {
 				return nil
 			}
 			return fmt.Errorf("%w: %s is ready at %s; stop its schedulers if these replace them; %s", errOwnerIsRunning, name, address, copyAdvice)
@@ -114,17 +117,17 @@ func (m *Manager) checkOwnersHaveStopped(ctx context.Context, head *archive.Head
 	return probes.Wait()
 }
 
-func (m *Manager) isSchedulerReady(ctx context.Context, name, address string) bool {
+func (m *Manager) probeReadiness(ctx context.Context, name, address string) (header http.Header, isReady bool) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/readyz", nil)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	response, err := m.peers.NewTransport(ctx, name).RoundTrip(request)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	return response.Header, response.StatusCode == http.StatusOK
 }
 
 // selectCopyTarget returns the configured store, if a copy of the cluster of found may write to it. That is found, or an empty one.

@@ -128,6 +128,11 @@ func (m *Manager) AuthorizeRecovery(ctx context.Context, caller pki.Identity, as
 	if err != nil {
 		return "", connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
+	if !isCopy {
+		if err := m.checkPeersHaveNoLeader(ctx); err != nil {
+			return "", err
+		}
+	}
 	m.process.Logger.Warn("an administrator has authorized a recovery", "caller", caller.Name, "archive", found.URL(), "as_copy", isCopy)
 	if isCopy {
 		return m.process.Node.DeclareCopy(clusterid.NewForCopy()), nil

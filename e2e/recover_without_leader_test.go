@@ -1,0 +1,28 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A client calls scheduler-1 first.
+// While that refuses the seal it has no leader, like one that has not read the seal yet.
+func TestRecoverReachesTheLeaderThroughASchedulerOfAnEarlierEpoch(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	outdatedStore, schedulers := w.copyArchive(dev), dev.getSchedulers()
+	w.putRows(100, 1)
+	w.waitUntilWorkerStoresProof(dev.getNode("worker-1"))
+	w.waitUntilSchedulersRecover()
+	dev.killSchedulers(t)
+	w.replaceArchive(dev, outdatedStore)
+	w.startSchedulers(schedulers[1:], os.RemoveAll)
+	w.waitUntilStatusNames(rollbackCause)
+	w.startSchedulers(schedulers[:1], keepDisk)
+	waitUntilDiskRefusesSeal(t, schedulers[0], "has acknowledged changes")
+
+	require.Contains(t, w.runCommand("recover"), "The loss is accepted")
+	waitUntilNodeIsReady(t, *schedulers[0])
+}
