@@ -32,11 +32,15 @@ func auditFleetLifecycle(t *testing.T, seed uint64) {
 	c.runCommand("dataset create events --replicas %d", replicaFloor)
 	c.runCommand("pause rebalance")
 	missingCount := c.migrateUnderFaults(random)
+	// The planner duplicates a download that is several cycles late, which at the harness's cycle is a stall
+	// of one second. At the default cycle, the stall must be about as long as one that makes a worker suspect.
+	c.runCommand("config set cycle=1s")
 	c.runCommand("migration finish")
 	c.waitUntil("the import is visible", func() bool { return c.getStatus().PendingChanges == 0 })
 	require.NoError(t, c.ctx.Err())
 	assert.Equal(t, missingCount, c.countDownloads(), "downloads after the migration")
 
+	c.runCommand("config set cycle=%s", cycle)
 	c.runCommand("config set max_query_duration=9s")
 	c.correctWithPausedSchedulers()
 	c.leaveUnderLoad(c.workers[random.IntN(workerCount)], 15*time.Second)

@@ -309,7 +309,7 @@ func (t *changeTracker) updateReadiness(task *task, c *replicaSummary) {
 		if !t.fleet.GetNode(worker).IsHeard {
 			// It may have died while there was no leader.
 			t.tasks.markDirty(task)
-		} else if worker.IsEligible() {
+		} else if worker.IsEligible() && !t.fleet.Overdue[worker] {
 			confirmed = append(confirmed, worker)
 		}
 	}

@@ -29,3 +29,9 @@ func (t *taskTable) markOverdueVersions() {
 		}
 	}
 }
+
+// isBulkAddition reports whether the task's version is a pending chunk of a bulk change. That is not
+// urgent, so an overdue holder delays its publication, and is replaced only once it is suspect.
+func isBulkAddition(task *task) bool {
+	return task.change != nil && task.change.change.IsBulk() && !task.version.IsPart()
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -61,6 +62,26 @@ func TestChangeDownloadOnAnOverdueWorkerIsReplacedAtOnce(t *testing.T) {
 	assert.Equal(t, 11, h.runUntilVisible(20, change))
 	h.runCycles(1)
 	assert.Equal(t, []placement.Worker{worker}, listWorkers(version, placement.Cancelling))
+}
+
+func TestOverdueHolderDelaysABulkChangeWithoutADownload(t *testing.T) {
+	h := newHarness(t)
+	h.AddWorkers(12, 10*chunkSize)
+	status, err := h.Submit(&pb.ChangeRequest{
+		Add:      []*pb.ChunkSpec{h.NewChunk(0, 1, chunkSize/8), h.NewChunk(1, 2, chunkSize)},
+		Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK,
+	})
+	require.NoError(t, err)
+	change := h.PendingChange(status.GetId())
+	h.runCycles(6)
+	holders := listWorkers(change.Adds()[0], placement.Confirmed)
+	require.Len(t, holders, 3)
+	h.setOverdue(true, holders[0])
+	h.runCycles(20)
+	assert.True(t, change.IsPending(), "an overdue holder counts toward no publication")
+	h.setOverdue(false, holders[0])
+	h.runUntilVisible(5, change)
+	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_BULK_CHANGE: 6}, h.assignedCount)
 }
 
 func TestOverdueWorkerGetsNoDownload(t *testing.T) {

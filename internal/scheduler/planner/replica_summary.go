@@ -80,7 +80,7 @@ func (t *taskTable) addCopy(c *replicaSummary, task *task, worker placement.Work
 	switch {
 	case task.version.Phase() == catalog.Pending || fleet.IsJoining(task.version):
 		switch {
-		case !isReporting || !worker.IsEligible():
+		case !worker.IsEligible() || !isReporting && !isBulkAddition(task):
 			// Nothing waits for repair_delay before the change is visible.
 		case worker.IsDraining():
 			c.drainingHolders = append(c.drainingHolders, worker)
