@@ -89,7 +89,7 @@ func Open(config Config) (*Node, error) {
 	n.close = sync.OnceValue(n.shutDown)
 	n.streams = &streamLayer{node: n, accepted: make(chan *peerConnection)}
 	n.transport = newTransport(n)
-	n.archive.lock = make(chan struct{}, 1)
+	n.archive.lock, n.archive.foundNewerSeal = make(chan struct{}, 1), make(chan struct{})
 	if n.archive.isAbsent.Store(config.ReadSeal == nil); config.ReadSeal != nil {
 		n.goroutines.Go(n.watchArchive)
 	}

@@ -101,6 +101,8 @@ func (r *Recovery) StageHistory(epoch uint64, first Checkpoint) (historyID strin
 type archiveState struct {
 	// lock serializes the calls of Config.ReadSeal, the recoveries and the staging. Its holder may wait for a peer.
 	lock chan struct{}
+	// foundNewerSeal is closed, under lock, once this node has read the seal of a newer history.
+	foundNewerSeal chan struct{}
 	// isAbsent means that the store has just answered that it has no archive.
 	isAbsent atomic.Bool
 	// expectsSeal makes a node read the seal although it has a leader.
@@ -380,6 +382,9 @@ func (n *Node) followSeal() (*Seal, error) {
 			}
 		}
 		return seal, nil
+	}
+	if !isClosed(n.archive.foundNewerSeal) {
+		close(n.archive.foundNewerSeal)
 	}
 	isFounder := slices.Contains(seal.FounderIDs, n.processID)
 	if n.config.CheckDisk != nil {

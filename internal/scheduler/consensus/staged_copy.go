@@ -21,10 +21,16 @@ const stagedPath = PathPrefix + "staged"
 
 // startStagedCopies does not block. Recover waits for them.
 func (r *Recovery) startStagedCopies(historyID string) {
+	// The constructor creates and removes a file with a fixed name, so concurrent calls can fail.
+	checkpoints, err := raft.NewFileSnapshotStore(r.node.store.getStagedDirectory(historyID), 1, io.Discard)
+	if err != nil {
+		r.node.logger.Warn("cannot open the staged checkpoint, so the peers get it from the next leader", "error", err)
+		return
+	}
 	for name := range r.Addresses {
 		if p, isPeer := r.node.peers[name]; isPeer {
 			r.copies.Go(func() {
-				if err := r.node.sendStagedCheckpoint(r.copyContext, p, historyID); err != nil {
+				if err := r.node.sendStagedCheckpoint(r.copyContext, p, checkpoints, historyID); err != nil {
 					r.node.logger.Info("scheduler gets the recovered state from the next leader", "peer", name, "reason", err)
 				}
 			})
@@ -48,11 +54,7 @@ func (r *Recovery) runWithStagedCopies(ctx context.Context, seal func(context.Co
 	return err
 }
 
-func (n *Node) sendStagedCheckpoint(ctx context.Context, p *peer, historyID string) error {
-	checkpoints, err := raft.NewFileSnapshotStore(n.store.getStagedDirectory(historyID), 1, io.Discard)
-	if err != nil {
-		return err
-	}
+func (n *Node) sendStagedCheckpoint(ctx context.Context, p *peer, checkpoints raft.SnapshotStore, historyID string) error {
 	stored, err := checkpoints.List()
 	if err != nil || len(stored) == 0 {
 		return errors.Join(err, os.ErrNotExist)
@@ -84,7 +86,15 @@ func (n *Node) sendStagedCheckpoint(ctx context.Context, p *peer, historyID stri
 
 func (n *Node) receiveStagedCheckpoint(writer http.ResponseWriter, request *http.Request, _ *peer, _ *greeting) {
 	historyID := request.PathValue("history")
-	defer n.archive.acquireLock()()
+	select {
+	case n.archive.lock <- struct{}{}:
+		defer func() { <-n.archive.lock }()
+	case <-n.archive.foundNewerSeal:
+		// followSeal holds the lock during Config.CheckDisk. The sender must start its own check meanwhile,
+		// or the other two would restart long before it, have no first checkpoint, and recover again.
+		http.Error(writer, "this scheduler has already read a newer seal", http.StatusConflict)
+		return
+	}
 	var err error
 	switch {
 	case !n.isSuperseded(historyID) || strings.ContainsAny(historyID, "/\n"):
