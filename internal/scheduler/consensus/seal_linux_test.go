@@ -223,6 +223,15 @@ func TestCrashAtEachStepOfAHistoryChangeLosesNothing(t *testing.T) {
 
 func TestFoundersWithoutTheFirstCheckpointRecoverAgain(t *testing.T) {
 	runArchivedCluster(t, func(c *archivedCluster, _, _, _ string) {
+		c.changeMembers(func(config *Config) {
+			config.Recover = func(ctx context.Context, recovery *Recovery) error {
+				// No staged copy reaches the other members.
+				cancelled, cancel := context.WithCancel(ctx)
+				cancel()
+				recovery.copyContext = cancelled
+				return c.recoverFromArchive(ctx, recovery)
+			}
+		})
 		c.restartEmpty(testNames...)
 		// Of equal disks, the lowest name recovers.
 		require.Error(c.t, <-c.processes["a"].Failed())
