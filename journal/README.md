@@ -2,7 +2,7 @@
 
 Each file records one decision: the problem, the options with their numbers, and the wrong guesses. It describes the code of its time; [docs/](../docs) describes the present. Entries name releases by commit, which the [changelog](../CHANGELOG.md) maps to versions.
 
-[tests-of-v0.5.0](tests-of-v0.5.0.md) lists the tests that this release changed, and the leads that remain. [known-issues-of-v0.5.0](known-issues-of-v0.5.0.md) says what was tried for each of its open bugs.
+[tests-of-v0.6.0](tests-of-v0.6.0.md) and [tests-of-v0.5.0](tests-of-v0.5.0.md) list the tests that those releases changed. [known-issues-of-v0.5.0](known-issues-of-v0.5.0.md) says what was tried for each open bug of v0.5.0.
 
 [bugs/](bugs) has one note for each bug, named after its symptom: search it with `grep -ril WORD journal/bugs`. [patches/](patches) has designs that were built and rejected, and the switches of experiments.
 
