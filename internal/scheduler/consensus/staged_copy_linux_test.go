@@ -12,6 +12,15 @@ import (
 
 func TestEveryFounderLoadsTheFirstCheckpointFromItsOwnDisk(t *testing.T) {
 	runArchivedCluster(t, func(c *archivedCluster, _, _, _ string) {
+		c.changeMembers(func(config *Config) {
+			config.Recover = func(ctx context.Context, recovery *Recovery) error {
+				historyID, err := recovery.StageHistory(c.getEpoch()+1, testCheckpoint{"first"})
+				// The copies overlap the write of the seal, which a store does not complete at once.
+				ctxtime.Sleep(ctx, 50*time.Millisecond)
+				c.updateArchive(func() { c.seal = &Seal{HistoryID: historyID, FounderIDs: recovery.FounderIDs} })
+				return err
+			}
+		})
 		c.restartEmpty(testNames...)
 		for c.getEpoch() == 0 {
 			time.Sleep(10 * time.Millisecond)
