@@ -239,6 +239,12 @@ func (n *Node) GetLeader() (name, address string) {
 	if isSelf && instance.CurrentTerm() == n.abandonedTerm.Load() || !isSelf && n.election.getSilence() > n.getTimeouts().lease {
 		return "", ""
 	}
+	// Its lease outlasts its restart. It may lead the later epoch, for which this node is about to restart too.
+	if leader, isPeer := n.peers[string(id)]; isPeer && n.applier.getHistoryID() != "" {
+		if hello := leader.greeting.Load(); hello != nil && n.isSuperseded(hello.HistoryID) {
+			return "", ""
+		}
+	}
 	return string(id), n.getAddress(string(id))
 }
 
