@@ -83,10 +83,12 @@ type CatalogRecord struct {
 	Effect *CatalogEffect `protobuf:"bytes,3,opt,name=effect,proto3" json:"effect,omitempty"`
 	// The cluster's elapsed time, which measures the ages of uploads.
 	ElapsedNanoseconds int64 `protobuf:"varint,4,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
-	// The leader's wall clock, for display. No rule reads it.
+	// The leader's wall clock. Only the record that starts the generations relies on it, for their anchor.
 	UnixMilliseconds int64 `protobuf:"varint,5,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The generation that its command has reserved up to this record, or zero. No segment ends within a generation.
+	Generation    uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogRecord) Reset() {
@@ -154,6 +156,13 @@ func (x *CatalogRecord) GetUnixMilliseconds() int64 {
 	return 0
 }
 
+func (x *CatalogRecord) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // CatalogEffect is one atomic transition of the catalog.
 type CatalogEffect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -199,6 +208,7 @@ type CatalogEffect struct {
 	//	*CatalogEffect_RecordRollback
 	//	*CatalogEffect_SetExtendedLeaseNames
 	//	*CatalogEffect_RecordNodeReport
+	//	*CatalogEffect_ReserveGeneration
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
 	Call          *Call `protobuf:"bytes,30,opt,name=call,proto3" json:"call,omitempty"`
@@ -603,6 +613,15 @@ func (x *CatalogEffect) GetRecordNodeReport() bool {
 	return false
 }
 
+func (x *CatalogEffect) GetReserveGeneration() bool {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_ReserveGeneration); ok {
+			return x.ReserveGeneration
+		}
+	}
+	return false
+}
+
 func (x *CatalogEffect) GetCall() *Call {
 	if x != nil {
 		return x.Call
@@ -796,6 +815,11 @@ type CatalogEffect_RecordNodeReport struct {
 	RecordNodeReport bool `protobuf:"varint,620,opt,name=record_node_report,json=recordNodeReport,proto3,oneof"`
 }
 
+type CatalogEffect_ReserveGeneration struct {
+	// Reserves an empty generation, before the steps of the current one are exhausted.
+	ReserveGeneration bool `protobuf:"varint,700,opt,name=reserve_generation,json=reserveGeneration,proto3,oneof"`
+}
+
 func (*CatalogEffect_Initialize) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CreateDataset) isCatalogEffect_Effect() {}
@@ -875,6 +899,8 @@ func (*CatalogEffect_RecordRollback) isCatalogEffect_Effect() {}
 func (*CatalogEffect_SetExtendedLeaseNames) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_RecordNodeReport) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_ReserveGeneration) isCatalogEffect_Effect() {}
 
 // Call identifies an API call across its attempts.
 type Call struct {
@@ -1798,8 +1824,15 @@ type BeginEpoch struct {
 	// Zero if the catalog has every acknowledged decision, as the archive does. For a backup, its
 	// number: those between it and the epoch's first belong to a lost history, and are no valid bases.
 	LastKnownNumber uint64 `protobuf:"varint,1,opt,name=last_known_number,json=lastKnownNumber,proto3" json:"last_known_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From command version 6 on, this is a seal; see generation.History. Its ID is random.
+	SealId uint64 `protobuf:"fixed64,2,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
+	// It reserves the next generation, or this one if that is higher.
+	MinGeneration uint64 `protobuf:"varint,3,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	// It supersedes the current lineage, and those of seen_lineage_ids.
+	StartsLineage  bool     `protobuf:"varint,4,opt,name=starts_lineage,json=startsLineage,proto3" json:"starts_lineage,omitempty"`
+	SeenLineageIds []uint64 `protobuf:"fixed64,5,rep,packed,name=seen_lineage_ids,json=seenLineageIds,proto3" json:"seen_lineage_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BeginEpoch) Reset() {
@@ -1837,6 +1870,34 @@ func (x *BeginEpoch) GetLastKnownNumber() uint64 {
 		return x.LastKnownNumber
 	}
 	return 0
+}
+
+func (x *BeginEpoch) GetSealId() uint64 {
+	if x != nil {
+		return x.SealId
+	}
+	return 0
+}
+
+func (x *BeginEpoch) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
+}
+
+func (x *BeginEpoch) GetStartsLineage() bool {
+	if x != nil {
+		return x.StartsLineage
+	}
+	return false
+}
+
+func (x *BeginEpoch) GetSeenLineageIds() []uint64 {
+	if x != nil {
+		return x.SeenLineageIds
+	}
+	return nil
 }
 
 // CommitAges states for each of the ascending numbers that it is at least so old.
@@ -2228,6 +2289,8 @@ type CatalogHeader struct {
 	CommitAges *CommitAges `protobuf:"bytes,521,opt,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
 	// Set from command version 5 on; see catalog/usage.go.
 	ServedBatches []*ServedBatch `protobuf:"bytes,522,rep,name=served_batches,json=servedBatches,proto3" json:"served_batches,omitempty"`
+	// Set from command version 6 on.
+	History       *CatalogHistory `protobuf:"bytes,700,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2423,6 +2486,195 @@ func (x *CatalogHeader) GetServedBatches() []*ServedBatch {
 	return nil
 }
 
+func (x *CatalogHeader) GetHistory() *CatalogHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// CatalogHistory is a generation.History and its generation.Anchor.
+type CatalogHistory struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Seals                []*CatalogSeal         `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
+	SupersededLineageIds []uint64               `protobuf:"fixed64,2,rep,packed,name=superseded_lineage_ids,json=supersededLineageIds,proto3" json:"superseded_lineage_ids,omitempty"`
+	// Those of the last records. A backup has only the last.
+	Hashes []uint64 `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// The last that was reserved.
+	Generation             uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	AnchorGeneration       uint64 `protobuf:"varint,5,opt,name=anchor_generation,json=anchorGeneration,proto3" json:"anchor_generation,omitempty"`
+	AnchorUnixMilliseconds int64  `protobuf:"varint,6,opt,name=anchor_unix_milliseconds,json=anchorUnixMilliseconds,proto3" json:"anchor_unix_milliseconds,omitempty"`
+	// The next generation may be reserved from this elapsed time on. It is negative while a burst is permitted.
+	NextReservationNanoseconds int64 `protobuf:"zigzag64,7,opt,name=next_reservation_nanoseconds,json=nextReservationNanoseconds,proto3" json:"next_reservation_nanoseconds,omitempty"`
+	// The elapsed time of the last record.
+	ElapsedNanoseconds int64 `protobuf:"varint,8,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CatalogHistory) Reset() {
+	*x = CatalogHistory{}
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogHistory) ProtoMessage() {}
+
+func (x *CatalogHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogHistory.ProtoReflect.Descriptor instead.
+func (*CatalogHistory) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CatalogHistory) GetSeals() []*CatalogSeal {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+func (x *CatalogHistory) GetSupersededLineageIds() []uint64 {
+	if x != nil {
+		return x.SupersededLineageIds
+	}
+	return nil
+}
+
+func (x *CatalogHistory) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *CatalogHistory) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CatalogHistory) GetAnchorGeneration() uint64 {
+	if x != nil {
+		return x.AnchorGeneration
+	}
+	return 0
+}
+
+func (x *CatalogHistory) GetAnchorUnixMilliseconds() int64 {
+	if x != nil {
+		return x.AnchorUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *CatalogHistory) GetNextReservationNanoseconds() int64 {
+	if x != nil {
+		return x.NextReservationNanoseconds
+	}
+	return 0
+}
+
+func (x *CatalogHistory) GetElapsedNanoseconds() int64 {
+	if x != nil {
+		return x.ElapsedNanoseconds
+	}
+	return 0
+}
+
+// CatalogSeal is a generation.Seal.
+type CatalogSeal struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Id                 uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	LineageId          uint64                 `protobuf:"fixed64,2,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	Sequence           uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	PreviousGeneration uint64                 `protobuf:"varint,4,opt,name=previous_generation,json=previousGeneration,proto3" json:"previous_generation,omitempty"`
+	Generation         uint64                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CatalogSeal) Reset() {
+	*x = CatalogSeal{}
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogSeal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogSeal) ProtoMessage() {}
+
+func (x *CatalogSeal) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogSeal.ProtoReflect.Descriptor instead.
+func (*CatalogSeal) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CatalogSeal) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CatalogSeal) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
+	}
+	return 0
+}
+
+func (x *CatalogSeal) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *CatalogSeal) GetPreviousGeneration() uint64 {
+	if x != nil {
+		return x.PreviousGeneration
+	}
+	return 0
+}
+
+func (x *CatalogSeal) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // LostHistory states that the numbers between its two are no valid bases.
 type LostHistory struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2434,7 +2686,7 @@ type LostHistory struct {
 
 func (x *LostHistory) Reset() {
 	*x = LostHistory{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2698,7 @@ func (x *LostHistory) String() string {
 func (*LostHistory) ProtoMessage() {}
 
 func (x *LostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2711,7 @@ func (x *LostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostHistory.ProtoReflect.Descriptor instead.
 func (*LostHistory) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LostHistory) GetLastKnownNumber() uint64 {
@@ -2492,7 +2744,7 @@ type EpochEnd struct {
 
 func (x *EpochEnd) Reset() {
 	*x = EpochEnd{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2756,7 @@ func (x *EpochEnd) String() string {
 func (*EpochEnd) ProtoMessage() {}
 
 func (x *EpochEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2769,7 @@ func (x *EpochEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
 func (*EpochEnd) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EpochEnd) GetEpochStart() uint64 {
@@ -2581,7 +2833,7 @@ type CatalogDataset struct {
 
 func (x *CatalogDataset) Reset() {
 	*x = CatalogDataset{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2845,7 @@ func (x *CatalogDataset) String() string {
 func (*CatalogDataset) ProtoMessage() {}
 
 func (x *CatalogDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2858,7 @@ func (x *CatalogDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDataset.ProtoReflect.Descriptor instead.
 func (*CatalogDataset) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CatalogDataset) GetId() uint64 {
@@ -2715,7 +2967,7 @@ type CatalogVersion struct {
 
 func (x *CatalogVersion) Reset() {
 	*x = CatalogVersion{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2979,7 @@ func (x *CatalogVersion) String() string {
 func (*CatalogVersion) ProtoMessage() {}
 
 func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2992,7 @@ func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogVersion.ProtoReflect.Descriptor instead.
 func (*CatalogVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CatalogVersion) GetId() uint64 {
@@ -2920,7 +3172,7 @@ type VersionDetails struct {
 
 func (x *VersionDetails) Reset() {
 	*x = VersionDetails{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3184,7 @@ func (x *VersionDetails) String() string {
 func (*VersionDetails) ProtoMessage() {}
 
 func (x *VersionDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3197,7 @@ func (x *VersionDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDetails.ProtoReflect.Descriptor instead.
 func (*VersionDetails) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VersionDetails) GetParent() uint64 {
@@ -3019,7 +3271,7 @@ type DeletedRange struct {
 
 func (x *DeletedRange) Reset() {
 	*x = DeletedRange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3283,7 @@ func (x *DeletedRange) String() string {
 func (*DeletedRange) ProtoMessage() {}
 
 func (x *DeletedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3296,7 @@ func (x *DeletedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedRange.ProtoReflect.Descriptor instead.
 func (*DeletedRange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeletedRange) GetDataset() uint64 {
@@ -3110,14 +3362,16 @@ type CatalogChange struct {
 	SharedCount   uint32   `protobuf:"varint,17,opt,name=shared_count,json=sharedCount,proto3" json:"shared_count,omitempty"`
 	SharedChanges []uint64 `protobuf:"varint,18,rep,packed,name=shared_changes,json=sharedChanges,proto3" json:"shared_changes,omitempty"`
 	// Its decision is withdrawn, and it is not yet reopened.
-	Withdrawn     bool `protobuf:"varint,19,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Withdrawn bool `protobuf:"varint,19,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// The generation that the record of decided_sequence has reserved, or zero.
+	Generation    uint64 `protobuf:"varint,700,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3383,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3396,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CatalogChange) GetId() uint64 {
@@ -3278,6 +3532,13 @@ func (x *CatalogChange) GetWithdrawn() bool {
 	return false
 }
 
+func (x *CatalogChange) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type EndedChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *Change                `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -3293,7 +3554,7 @@ type EndedChange struct {
 
 func (x *EndedChange) Reset() {
 	*x = EndedChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3566,7 @@ func (x *EndedChange) String() string {
 func (*EndedChange) ProtoMessage() {}
 
 func (x *EndedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3579,7 @@ func (x *EndedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedChange.ProtoReflect.Descriptor instead.
 func (*EndedChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EndedChange) GetStatus() *Change {
@@ -3361,7 +3622,7 @@ type StampedKeys struct {
 
 func (x *StampedKeys) Reset() {
 	*x = StampedKeys{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3634,7 @@ func (x *StampedKeys) String() string {
 func (*StampedKeys) ProtoMessage() {}
 
 func (x *StampedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3647,7 @@ func (x *StampedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampedKeys.ProtoReflect.Descriptor instead.
 func (*StampedKeys) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StampedKeys) GetRanges() []*KeyRange {
@@ -3414,7 +3675,7 @@ type RevertContents struct {
 
 func (x *RevertContents) Reset() {
 	*x = RevertContents{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3687,7 @@ func (x *RevertContents) String() string {
 func (*RevertContents) ProtoMessage() {}
 
 func (x *RevertContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3700,7 @@ func (x *RevertContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertContents.ProtoReflect.Descriptor instead.
 func (*RevertContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevertContents) GetAdded() []*KeyRange {
@@ -3469,7 +3730,7 @@ type IdempotencyReceipt struct {
 
 func (x *IdempotencyReceipt) Reset() {
 	*x = IdempotencyReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3742,7 @@ func (x *IdempotencyReceipt) String() string {
 func (*IdempotencyReceipt) ProtoMessage() {}
 
 func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3755,7 @@ func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyReceipt.ProtoReflect.Descriptor instead.
 func (*IdempotencyReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *IdempotencyReceipt) GetKeyHigh() uint64 {
@@ -3537,7 +3798,7 @@ type CallReceipt struct {
 
 func (x *CallReceipt) Reset() {
 	*x = CallReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3810,7 @@ func (x *CallReceipt) String() string {
 func (*CallReceipt) ProtoMessage() {}
 
 func (x *CallReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3823,7 @@ func (x *CallReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReceipt.ProtoReflect.Descriptor instead.
 func (*CallReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CallReceipt) GetCall() *Call {
@@ -3597,7 +3858,7 @@ type CatalogUpload struct {
 
 func (x *CatalogUpload) Reset() {
 	*x = CatalogUpload{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3870,7 @@ func (x *CatalogUpload) String() string {
 func (*CatalogUpload) ProtoMessage() {}
 
 func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3883,7 @@ func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogUpload.ProtoReflect.Descriptor instead.
 func (*CatalogUpload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CatalogUpload) GetUrl() string {
@@ -3684,7 +3945,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3957,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3970,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Roster) GetNames() []string {
@@ -3759,7 +4020,7 @@ type UpdateRoster struct {
 
 func (x *UpdateRoster) Reset() {
 	*x = UpdateRoster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +4032,7 @@ func (x *UpdateRoster) String() string {
 func (*UpdateRoster) ProtoMessage() {}
 
 func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +4045,7 @@ func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRoster.ProtoReflect.Descriptor instead.
 func (*UpdateRoster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UpdateRoster) GetAdded() []string {
@@ -3819,13 +4080,16 @@ var File_chunksched_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1bchunksched/v1/catalog.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1echunksched/v1/volunteers.proto\"\xd7\x01\n" +
+	"\x1bchunksched/v1/catalog.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1echunksched/v1/volunteers.proto\"\xf7\x01\n" +
 	"\rCatalogRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xdb\x12\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\x04R\n" +
+	"generation\"\x8d\x13\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3875,7 +4139,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x12record_commit_ages\x18\x88\x04 \x01(\v2\x19.chunksched.v1.CommitAgesH\x00R\x10recordCommitAges\x12*\n" +
 	"\x0frecord_rollback\x18\xb1\x04 \x01(\x04H\x00R\x0erecordRollback\x12S\n" +
 	"\x18set_extended_lease_names\x18\xb2\x04 \x01(\v2\x17.chunksched.v1.NameListH\x00R\x15setExtendedLeaseNames\x12/\n" +
-	"\x12record_node_report\x18\xec\x04 \x01(\bH\x00R\x10recordNodeReport\x12'\n" +
+	"\x12record_node_report\x18\xec\x04 \x01(\bH\x00R\x10recordNodeReport\x120\n" +
+	"\x12reserve_generation\x18\xbc\x05 \x01(\bH\x00R\x11reserveGeneration\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
@@ -3945,10 +4210,14 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\tis_stored\x18\x04 \x01(\bR\bisStored\"O\n" +
 	"\x0fArchiveLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
-	"\x10inherits_uploads\x18\xf5\x03 \x01(\bR\x0finheritsUploads\"8\n" +
+	"\x10inherits_uploads\x18\xf5\x03 \x01(\bR\x0finheritsUploads\"\xc9\x01\n" +
 	"\n" +
 	"BeginEpoch\x12*\n" +
-	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\"H\n" +
+	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x17\n" +
+	"\aseal_id\x18\x02 \x01(\x06R\x06sealId\x12%\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\x12%\n" +
+	"\x0estarts_lineage\x18\x04 \x01(\bR\rstartsLineage\x12(\n" +
+	"\x10seen_lineage_ids\x18\x05 \x03(\x06R\x0eseenLineageIds\"H\n" +
 	"\n" +
 	"CommitAges\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12 \n" +
@@ -3972,7 +4241,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
 	"invitation\x12C\n" +
 	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
-	"\x06record\"\x99\b\n" +
+	"\x06record\"\xd3\b\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -4004,7 +4273,28 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x11node_has_reported\x18\xec\x04 \x01(\bR\x0fnodeHasReported\x12;\n" +
 	"\vcommit_ages\x18\x89\x04 \x01(\v2\x19.chunksched.v1.CommitAgesR\n" +
 	"commitAges\x12B\n" +
-	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\"Z\n" +
+	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x128\n" +
+	"\ahistory\x18\xbc\x05 \x01(\v2\x1d.chunksched.v1.CatalogHistoryR\ahistory\"\x8a\x03\n" +
+	"\x0eCatalogHistory\x120\n" +
+	"\x05seals\x18\x01 \x03(\v2\x1a.chunksched.v1.CatalogSealR\x05seals\x124\n" +
+	"\x16superseded_lineage_ids\x18\x02 \x03(\x06R\x14supersededLineageIds\x12\x16\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12+\n" +
+	"\x11anchor_generation\x18\x05 \x01(\x04R\x10anchorGeneration\x128\n" +
+	"\x18anchor_unix_milliseconds\x18\x06 \x01(\x03R\x16anchorUnixMilliseconds\x12@\n" +
+	"\x1cnext_reservation_nanoseconds\x18\a \x01(\x12R\x1anextReservationNanoseconds\x12/\n" +
+	"\x13elapsed_nanoseconds\x18\b \x01(\x03R\x12elapsedNanoseconds\"\xa9\x01\n" +
+	"\vCatalogSeal\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x02 \x01(\x06R\tlineageId\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12/\n" +
+	"\x13previous_generation\x18\x04 \x01(\x04R\x12previousGeneration\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"Z\n" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +
@@ -4083,7 +4373,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x04R\x05stamp\x12!\n" +
-	"\fstamp_change\x18\x05 \x01(\x04R\vstampChange\"\xd9\x05\n" +
+	"\fstamp_change\x18\x05 \x01(\x04R\vstampChange\"\xfa\x05\n" +
 	"\rCatalogChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\x04R\adataset\x129\n" +
@@ -4108,7 +4398,10 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"merged_ids\x18\x10 \x03(\x04R\tmergedIds\x12!\n" +
 	"\fshared_count\x18\x11 \x01(\rR\vsharedCount\x12%\n" +
 	"\x0eshared_changes\x18\x12 \x03(\x04R\rsharedChanges\x12\x1c\n" +
-	"\twithdrawn\x18\x13 \x01(\bR\twithdrawn\"\x9a\x01\n" +
+	"\twithdrawn\x18\x13 \x01(\bR\twithdrawn\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xbc\x05 \x01(\x04R\n" +
+	"generation\"\x9a\x01\n" +
 	"\vEndedChange\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06status\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\"\n" +
@@ -4168,7 +4461,7 @@ func file_chunksched_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(RootSource)(0),                 // 0: chunksched.v1.RootSource
 	(*CatalogRecord)(nil),           // 1: chunksched.v1.CatalogRecord
@@ -4192,53 +4485,55 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*CommitAges)(nil),              // 19: chunksched.v1.CommitAges
 	(*CatalogCheckpointRecord)(nil), // 20: chunksched.v1.CatalogCheckpointRecord
 	(*CatalogHeader)(nil),           // 21: chunksched.v1.CatalogHeader
-	(*LostHistory)(nil),             // 22: chunksched.v1.LostHistory
-	(*EpochEnd)(nil),                // 23: chunksched.v1.EpochEnd
-	(*CatalogDataset)(nil),          // 24: chunksched.v1.CatalogDataset
-	(*CatalogVersion)(nil),          // 25: chunksched.v1.CatalogVersion
-	(*VersionDetails)(nil),          // 26: chunksched.v1.VersionDetails
-	(*DeletedRange)(nil),            // 27: chunksched.v1.DeletedRange
-	(*CatalogChange)(nil),           // 28: chunksched.v1.CatalogChange
-	(*EndedChange)(nil),             // 29: chunksched.v1.EndedChange
-	(*StampedKeys)(nil),             // 30: chunksched.v1.StampedKeys
-	(*RevertContents)(nil),          // 31: chunksched.v1.RevertContents
-	(*IdempotencyReceipt)(nil),      // 32: chunksched.v1.IdempotencyReceipt
-	(*CallReceipt)(nil),             // 33: chunksched.v1.CallReceipt
-	(*CatalogUpload)(nil),           // 34: chunksched.v1.CatalogUpload
-	(*Roster)(nil),                  // 35: chunksched.v1.Roster
-	(*UpdateRoster)(nil),            // 36: chunksched.v1.UpdateRoster
-	(*Dataset)(nil),                 // 37: chunksched.v1.Dataset
-	(*AcceptSchema)(nil),            // 38: chunksched.v1.AcceptSchema
-	(*Settings)(nil),                // 39: chunksched.v1.Settings
-	(*Invitation)(nil),              // 40: chunksched.v1.Invitation
-	(*ClaimInvitation)(nil),         // 41: chunksched.v1.ClaimInvitation
-	(*RecordUsage)(nil),             // 42: chunksched.v1.RecordUsage
-	(*Conflict)(nil),                // 43: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 44: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 45: chunksched.v1.ObjectState
-	(*UsageAccount)(nil),            // 46: chunksched.v1.UsageAccount
-	(*ServedBatch)(nil),             // 47: chunksched.v1.ServedBatch
-	(*Patch)(nil),                   // 48: chunksched.v1.Patch
-	(*TableSummary)(nil),            // 49: chunksched.v1.TableSummary
-	(*PartClaims)(nil),              // 50: chunksched.v1.PartClaims
-	(ChangePriority)(0),             // 51: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 52: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 53: chunksched.v1.Change
-	(*WorkerContact)(nil),           // 54: chunksched.v1.WorkerContact
+	(*CatalogHistory)(nil),          // 22: chunksched.v1.CatalogHistory
+	(*CatalogSeal)(nil),             // 23: chunksched.v1.CatalogSeal
+	(*LostHistory)(nil),             // 24: chunksched.v1.LostHistory
+	(*EpochEnd)(nil),                // 25: chunksched.v1.EpochEnd
+	(*CatalogDataset)(nil),          // 26: chunksched.v1.CatalogDataset
+	(*CatalogVersion)(nil),          // 27: chunksched.v1.CatalogVersion
+	(*VersionDetails)(nil),          // 28: chunksched.v1.VersionDetails
+	(*DeletedRange)(nil),            // 29: chunksched.v1.DeletedRange
+	(*CatalogChange)(nil),           // 30: chunksched.v1.CatalogChange
+	(*EndedChange)(nil),             // 31: chunksched.v1.EndedChange
+	(*StampedKeys)(nil),             // 32: chunksched.v1.StampedKeys
+	(*RevertContents)(nil),          // 33: chunksched.v1.RevertContents
+	(*IdempotencyReceipt)(nil),      // 34: chunksched.v1.IdempotencyReceipt
+	(*CallReceipt)(nil),             // 35: chunksched.v1.CallReceipt
+	(*CatalogUpload)(nil),           // 36: chunksched.v1.CatalogUpload
+	(*Roster)(nil),                  // 37: chunksched.v1.Roster
+	(*UpdateRoster)(nil),            // 38: chunksched.v1.UpdateRoster
+	(*Dataset)(nil),                 // 39: chunksched.v1.Dataset
+	(*AcceptSchema)(nil),            // 40: chunksched.v1.AcceptSchema
+	(*Settings)(nil),                // 41: chunksched.v1.Settings
+	(*Invitation)(nil),              // 42: chunksched.v1.Invitation
+	(*ClaimInvitation)(nil),         // 43: chunksched.v1.ClaimInvitation
+	(*RecordUsage)(nil),             // 44: chunksched.v1.RecordUsage
+	(*Conflict)(nil),                // 45: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 46: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 47: chunksched.v1.ObjectState
+	(*UsageAccount)(nil),            // 48: chunksched.v1.UsageAccount
+	(*ServedBatch)(nil),             // 49: chunksched.v1.ServedBatch
+	(*Patch)(nil),                   // 50: chunksched.v1.Patch
+	(*TableSummary)(nil),            // 51: chunksched.v1.TableSummary
+	(*PartClaims)(nil),              // 52: chunksched.v1.PartClaims
+	(ChangePriority)(0),             // 53: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 54: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 55: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 56: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
 	5,  // 1: chunksched.v1.CatalogEffect.initialize:type_name -> chunksched.v1.Initialize
-	37, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
-	37, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
+	39, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
+	39, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
 	7,  // 4: chunksched.v1.CatalogEffect.delete_dataset:type_name -> chunksched.v1.DeleteDataset
 	12, // 5: chunksched.v1.CatalogEffect.submit_change:type_name -> chunksched.v1.SubmitChange
 	9,  // 6: chunksched.v1.CatalogEffect.cancel_change:type_name -> chunksched.v1.CancelChange
 	13, // 7: chunksched.v1.CatalogEffect.fail_change:type_name -> chunksched.v1.FailChange
 	14, // 8: chunksched.v1.CatalogEffect.set_root:type_name -> chunksched.v1.SetRoot
-	38, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
+	40, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
 	15, // 10: chunksched.v1.CatalogEffect.set_object_state:type_name -> chunksched.v1.SetObjectState
-	39, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
+	41, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
 	11, // 12: chunksched.v1.CatalogEffect.revoke_node:type_name -> chunksched.v1.RevokeNode
 	10, // 13: chunksched.v1.CatalogEffect.set_draining:type_name -> chunksched.v1.SetDraining
 	16, // 14: chunksched.v1.CatalogEffect.add_upload:type_name -> chunksched.v1.AddUpload
@@ -4246,64 +4541,66 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	6,  // 16: chunksched.v1.CatalogEffect.forget_uploads:type_name -> chunksched.v1.NameList
 	4,  // 17: chunksched.v1.CatalogEffect.record_outcome:type_name -> chunksched.v1.CallOutcome
 	17, // 18: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
-	36, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
+	38, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
 	18, // 20: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
-	40, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
-	41, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
-	42, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
+	42, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
+	43, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
+	44, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
 	19, // 24: chunksched.v1.CatalogEffect.record_commit_ages:type_name -> chunksched.v1.CommitAges
 	6,  // 25: chunksched.v1.CatalogEffect.set_extended_lease_names:type_name -> chunksched.v1.NameList
 	3,  // 26: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	43, // 27: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	39, // 28: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	28, // 29: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
-	25, // 30: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	44, // 31: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	32, // 32: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	44, // 33: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	45, // 34: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	45, // 27: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	41, // 28: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	30, // 29: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	27, // 30: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
+	46, // 31: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	34, // 32: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	46, // 33: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	47, // 34: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
 	21, // 35: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
-	24, // 36: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
-	25, // 37: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	27, // 38: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	28, // 39: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	32, // 40: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	33, // 41: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	34, // 42: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	40, // 43: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
-	46, // 44: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
-	39, // 45: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	35, // 46: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	26, // 36: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
+	27, // 37: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
+	29, // 38: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	30, // 39: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	34, // 40: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	35, // 41: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	36, // 42: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	42, // 43: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
+	48, // 44: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
+	41, // 45: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	37, // 46: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
 	17, // 47: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
-	22, // 48: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	23, // 49: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
+	24, // 48: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
+	25, // 49: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
 	19, // 50: chunksched.v1.CatalogHeader.commit_ages:type_name -> chunksched.v1.CommitAges
-	47, // 51: chunksched.v1.CatalogHeader.served_batches:type_name -> chunksched.v1.ServedBatch
-	37, // 52: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	44, // 53: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 54: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	48, // 55: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	45, // 56: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	26, // 57: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
-	49, // 58: chunksched.v1.CatalogVersion.tables:type_name -> chunksched.v1.TableSummary
-	25, // 59: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
-	50, // 60: chunksched.v1.VersionDetails.part_claims:type_name -> chunksched.v1.PartClaims
-	51, // 61: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	52, // 62: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	52, // 63: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	53, // 64: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	52, // 65: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
-	52, // 66: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	25, // 67: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 68: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 69: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	54, // 70: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	54, // 71: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	49, // 51: chunksched.v1.CatalogHeader.served_batches:type_name -> chunksched.v1.ServedBatch
+	22, // 52: chunksched.v1.CatalogHeader.history:type_name -> chunksched.v1.CatalogHistory
+	23, // 53: chunksched.v1.CatalogHistory.seals:type_name -> chunksched.v1.CatalogSeal
+	39, // 54: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	46, // 55: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 56: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	50, // 57: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	47, // 58: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	28, // 59: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
+	51, // 60: chunksched.v1.CatalogVersion.tables:type_name -> chunksched.v1.TableSummary
+	27, // 61: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
+	52, // 62: chunksched.v1.VersionDetails.part_claims:type_name -> chunksched.v1.PartClaims
+	53, // 63: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	54, // 64: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	54, // 65: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	55, // 66: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	54, // 67: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
+	54, // 68: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	27, // 69: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 70: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 71: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	56, // 72: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	56, // 73: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -4354,6 +4651,7 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_RecordRollback)(nil),
 		(*CatalogEffect_SetExtendedLeaseNames)(nil),
 		(*CatalogEffect_RecordNodeReport)(nil),
+		(*CatalogEffect_ReserveGeneration)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_catalog_proto_msgTypes[19].OneofWrappers = []any{
@@ -4373,14 +4671,14 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogCheckpointRecord_Invitation)(nil),
 		(*CatalogCheckpointRecord_UsageAccount)(nil),
 	}
-	file_chunksched_v1_catalog_proto_msgTypes[23].OneofWrappers = []any{}
+	file_chunksched_v1_catalog_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_catalog_proto_rawDesc), len(file_chunksched_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

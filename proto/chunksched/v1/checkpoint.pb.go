@@ -227,7 +227,9 @@ type CheckpointHeader struct {
 	// The start of the hour in which every worker's OpenUsage belongs, once that hour's closing has ended.
 	UsageHourUnixSeconds int64 `protobuf:"varint,201,opt,name=usage_hour_unix_seconds,json=usageHourUnixSeconds,proto3" json:"usage_hour_unix_seconds,omitempty"`
 	// From command version 5 on: the number that ended this epoch's recovery.
-	RecoveryEnd   uint64 `protobuf:"varint,520,opt,name=recovery_end,json=recoveryEnd,proto3" json:"recovery_end,omitempty"`
+	RecoveryEnd uint64 `protobuf:"varint,520,opt,name=recovery_end,json=recoveryEnd,proto3" json:"recovery_end,omitempty"`
+	// The generations that are not yet published, oldest first.
+	Reservations  []*Reservation `protobuf:"bytes,700,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,82 @@ func (x *CheckpointHeader) GetRecoveryEnd() uint64 {
 	return 0
 }
 
+func (x *CheckpointHeader) GetReservations() []*Reservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+// Reservation is a generation.Reservation.
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Decided       []uint64               `protobuf:"varint,3,rep,packed,name=decided,proto3" json:"decided,omitempty"`
+	Withdrawn     []uint64               `protobuf:"varint,4,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reservation) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Reservation) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Reservation) GetDecided() []uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
+func (x *Reservation) GetWithdrawn() []uint64 {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return nil
+}
+
 // CommitTime states that a number had been applied at an elapsed time.
 type CommitTime struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +463,7 @@ type CommitTime struct {
 
 func (x *CommitTime) Reset() {
 	*x = CommitTime{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +475,7 @@ func (x *CommitTime) String() string {
 func (*CommitTime) ProtoMessage() {}
 
 func (x *CommitTime) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +488,7 @@ func (x *CommitTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTime.ProtoReflect.Descriptor instead.
 func (*CommitTime) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommitTime) GetNumber() uint64 {
@@ -448,7 +526,7 @@ type WorkerRecord struct {
 
 func (x *WorkerRecord) Reset() {
 	*x = WorkerRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +538,7 @@ func (x *WorkerRecord) String() string {
 func (*WorkerRecord) ProtoMessage() {}
 
 func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +551,7 @@ func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRecord.ProtoReflect.Descriptor instead.
 func (*WorkerRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WorkerRecord) GetId() uint32 {
@@ -576,7 +654,7 @@ type PlacementRecord struct {
 
 func (x *PlacementRecord) Reset() {
 	*x = PlacementRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +666,7 @@ func (x *PlacementRecord) String() string {
 func (*PlacementRecord) ProtoMessage() {}
 
 func (x *PlacementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +679,7 @@ func (x *PlacementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementRecord.ProtoReflect.Descriptor instead.
 func (*PlacementRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlacementRecord) GetVersion() uint64 {
@@ -654,7 +732,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +744,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +757,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaRecord) GetWorker() uint32 {
@@ -737,7 +815,7 @@ type StagedEffect struct {
 
 func (x *StagedEffect) Reset() {
 	*x = StagedEffect{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +827,7 @@ func (x *StagedEffect) String() string {
 func (*StagedEffect) ProtoMessage() {}
 
 func (x *StagedEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +840,7 @@ func (x *StagedEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedEffect.ProtoReflect.Descriptor instead.
 func (*StagedEffect) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StagedEffect) GetStagingId() uint64 {
@@ -803,7 +881,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06staged\x18\x12 \x01(\v2\x1b.chunksched.v1.StagedEffectH\x00R\x06staged\x12\x12\n" +
 	"\x03end\x18\t \x01(\bH\x00R\x03endB\b\n" +
 	"\x06recordJ\x04\b\x03\x10\tJ\x04\b\n" +
-	"\x10\x0eJ\x04\b\x0f\x10\x10\"\xfb\x05\n" +
+	"\x10\x0eJ\x04\b\x0f\x10\x10\"\xbc\x06\n" +
 	"\x10CheckpointHeader\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1c\n" +
@@ -821,7 +899,15 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0frouted_settings\x18\x16 \x01(\v2\x17.chunksched.v1.SettingsR\x0eroutedSettings\x12B\n" +
 	"\x0eserved_batches\x18\xc8\x01 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x126\n" +
 	"\x17usage_hour_unix_seconds\x18\xc9\x01 \x01(\x03R\x14usageHourUnixSeconds\x12\"\n" +
-	"\frecovery_end\x18\x88\x04 \x01(\x04R\vrecoveryEndJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1d\x10[\"U\n" +
+	"\frecovery_end\x18\x88\x04 \x01(\x04R\vrecoveryEnd\x12?\n" +
+	"\freservations\x18\xbc\x05 \x03(\v2\x1a.chunksched.v1.ReservationR\freservationsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1d\x10[\"\x81\x01\n" +
+	"\vReservation\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
+	"\adecided\x18\x03 \x03(\x04R\adecided\x12\x1c\n" +
+	"\twithdrawn\x18\x04 \x03(\x04R\twithdrawn\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
@@ -870,48 +956,50 @@ func file_chunksched_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_checkpoint_proto_rawDescData
 }
 
-var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*CheckpointRecord)(nil),        // 0: chunksched.v1.CheckpointRecord
 	(*CheckpointHeader)(nil),        // 1: chunksched.v1.CheckpointHeader
-	(*CommitTime)(nil),              // 2: chunksched.v1.CommitTime
-	(*WorkerRecord)(nil),            // 3: chunksched.v1.WorkerRecord
-	(*PlacementRecord)(nil),         // 4: chunksched.v1.PlacementRecord
-	(*ReplicaRecord)(nil),           // 5: chunksched.v1.ReplicaRecord
-	(*StagedEffect)(nil),            // 6: chunksched.v1.StagedEffect
-	(*CatalogCheckpointRecord)(nil), // 7: chunksched.v1.CatalogCheckpointRecord
-	(*CatalogRecord)(nil),           // 8: chunksched.v1.CatalogRecord
-	(*Settings)(nil),                // 9: chunksched.v1.Settings
-	(*ServedBatch)(nil),             // 10: chunksched.v1.ServedBatch
-	(*Registration)(nil),            // 11: chunksched.v1.Registration
-	(*WorkerStatus)(nil),            // 12: chunksched.v1.WorkerStatus
-	(*OpenUsage)(nil),               // 13: chunksched.v1.OpenUsage
-	(*CatalogVersion)(nil),          // 14: chunksched.v1.CatalogVersion
-	(ReplicaState)(0),               // 15: chunksched.v1.ReplicaState
-	(Reason)(0),                     // 16: chunksched.v1.Reason
+	(*Reservation)(nil),             // 2: chunksched.v1.Reservation
+	(*CommitTime)(nil),              // 3: chunksched.v1.CommitTime
+	(*WorkerRecord)(nil),            // 4: chunksched.v1.WorkerRecord
+	(*PlacementRecord)(nil),         // 5: chunksched.v1.PlacementRecord
+	(*ReplicaRecord)(nil),           // 6: chunksched.v1.ReplicaRecord
+	(*StagedEffect)(nil),            // 7: chunksched.v1.StagedEffect
+	(*CatalogCheckpointRecord)(nil), // 8: chunksched.v1.CatalogCheckpointRecord
+	(*CatalogRecord)(nil),           // 9: chunksched.v1.CatalogRecord
+	(*Settings)(nil),                // 10: chunksched.v1.Settings
+	(*ServedBatch)(nil),             // 11: chunksched.v1.ServedBatch
+	(*Registration)(nil),            // 12: chunksched.v1.Registration
+	(*WorkerStatus)(nil),            // 13: chunksched.v1.WorkerStatus
+	(*OpenUsage)(nil),               // 14: chunksched.v1.OpenUsage
+	(*CatalogVersion)(nil),          // 15: chunksched.v1.CatalogVersion
+	(ReplicaState)(0),               // 16: chunksched.v1.ReplicaState
+	(Reason)(0),                     // 17: chunksched.v1.Reason
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
-	7,  // 0: chunksched.v1.CheckpointRecord.catalog:type_name -> chunksched.v1.CatalogCheckpointRecord
+	8,  // 0: chunksched.v1.CheckpointRecord.catalog:type_name -> chunksched.v1.CatalogCheckpointRecord
 	1,  // 1: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
-	3,  // 2: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
-	4,  // 3: chunksched.v1.CheckpointRecord.placement:type_name -> chunksched.v1.PlacementRecord
-	8,  // 4: chunksched.v1.CheckpointRecord.unarchived:type_name -> chunksched.v1.CatalogRecord
-	6,  // 5: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StagedEffect
-	2,  // 6: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
-	9,  // 7: chunksched.v1.CheckpointHeader.routed_settings:type_name -> chunksched.v1.Settings
-	10, // 8: chunksched.v1.CheckpointHeader.served_batches:type_name -> chunksched.v1.ServedBatch
-	11, // 9: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	12, // 10: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	13, // 11: chunksched.v1.WorkerRecord.usage:type_name -> chunksched.v1.OpenUsage
-	14, // 12: chunksched.v1.PlacementRecord.expired:type_name -> chunksched.v1.CatalogVersion
-	5,  // 13: chunksched.v1.PlacementRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	15, // 14: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	16, // 15: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 2: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
+	5,  // 3: chunksched.v1.CheckpointRecord.placement:type_name -> chunksched.v1.PlacementRecord
+	9,  // 4: chunksched.v1.CheckpointRecord.unarchived:type_name -> chunksched.v1.CatalogRecord
+	7,  // 5: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StagedEffect
+	3,  // 6: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
+	10, // 7: chunksched.v1.CheckpointHeader.routed_settings:type_name -> chunksched.v1.Settings
+	11, // 8: chunksched.v1.CheckpointHeader.served_batches:type_name -> chunksched.v1.ServedBatch
+	2,  // 9: chunksched.v1.CheckpointHeader.reservations:type_name -> chunksched.v1.Reservation
+	12, // 10: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	13, // 11: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	14, // 12: chunksched.v1.WorkerRecord.usage:type_name -> chunksched.v1.OpenUsage
+	15, // 13: chunksched.v1.PlacementRecord.expired:type_name -> chunksched.v1.CatalogVersion
+	6,  // 14: chunksched.v1.PlacementRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	16, // 15: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	17, // 16: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
@@ -939,7 +1027,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_checkpoint_proto_rawDesc), len(file_chunksched_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

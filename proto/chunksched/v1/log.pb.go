@@ -231,7 +231,7 @@ type Command struct {
 	Command isCommand_Command `protobuf_oneof:"command"`
 	// Set in the entry from which a command version applies. An older scheduler stops here.
 	CommandVersion uint32 `protobuf:"varint,14,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
-	// The leader's wall clock, for display. No rule reads it.
+	// The leader's wall clock; see CatalogRecord.
 	UnixMilliseconds int64 `protobuf:"varint,15,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
 	// The archive has the catalog's records up to this one. That takes effect first, unless the command is a fenced cycle.
 	ArchivedSequence uint64 `protobuf:"varint,24,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
@@ -807,8 +807,10 @@ type Cycle struct {
 	// Commits up to this number are older than the retention.
 	ExpiredNumber uint64       `protobuf:"varint,3,opt,name=expired_number,json=expiredNumber,proto3" json:"expired_number,omitempty"`
 	Operations    []*Operation `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From command version 6 on: publishes the reserved generations up to this one, as far as they have their floors.
+	PublishGeneration uint64 `protobuf:"varint,700,opt,name=publish_generation,json=publishGeneration,proto3" json:"publish_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Cycle) Reset() {
@@ -867,6 +869,13 @@ func (x *Cycle) GetOperations() []*Operation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *Cycle) GetPublishGeneration() uint64 {
+	if x != nil {
+		return x.PublishGeneration
+	}
+	return 0
 }
 
 // Operation is one transition. OperationKind lists the fields of each kind.
@@ -1284,14 +1293,15 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\bR\x04last\"I\n" +
 	"\bMarkDead\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12'\n" +
-	"\x04call\x18\x02 \x01(\v2\x13.chunksched.v1.CallR\x04call\"\x90\x01\n" +
+	"\x04call\x18\x02 \x01(\v2\x13.chunksched.v1.CallR\x04call\"\xc0\x01\n" +
 	"\x05Cycle\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12%\n" +
 	"\x0eexpired_number\x18\x03 \x01(\x04R\rexpiredNumber\x128\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
-	"operations\"\xf5\x05\n" +
+	"operations\x12.\n" +
+	"\x12publish_generation\x18\xbc\x05 \x01(\x04R\x11publishGeneration\"\xf5\x05\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +

@@ -734,7 +734,10 @@ type CatalogPosition struct {
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// A hash of the record, or zero if it is archived.
-	Digest        uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Those of generation.Position.
+	SealId        uint64 `protobuf:"fixed64,4,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
+	LineageId     uint64 `protobuf:"fixed64,5,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +789,20 @@ func (x *CatalogPosition) GetSequence() uint64 {
 func (x *CatalogPosition) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *CatalogPosition) GetSealId() uint64 {
+	if x != nil {
+		return x.SealId
+	}
+	return 0
+}
+
+func (x *CatalogPosition) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
 	}
 	return 0
 }
@@ -5318,11 +5335,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\tchallenge\x18\x06 \x01(\x06R\tchallenge\x12B\n" +
 	"\x1aextended_lease_nanoseconds\x18\x92\x04 \x01(\x03H\x00R\x18extendedLeaseNanoseconds\x88\x01\x01\x121\n" +
 	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysB\x1d\n" +
-	"\x1b_extended_lease_nanosecondsJ\x04\b\x04\x10\x05J\x04\b\x1f\x10 J\x04\b(\x10)\"[\n" +
+	"\x1b_extended_lease_nanosecondsJ\x04\b\x04\x10\x05J\x04\b\x1f\x10 J\x04\b(\x10)\"\x93\x01\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x8c\x02\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x17\n" +
+	"\aseal_id\x18\x04 \x01(\x06R\x06sealId\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x05 \x01(\x06R\tlineageId\"\x8c\x02\n" +
 	"\rWitnessReport\x12:\n" +
 	"\bposition\x18\x01 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x1b\n" +
