@@ -318,6 +318,8 @@ type DatasetInfo struct {
 	Dataset       *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	VisibleChunks int64                  `protobuf:"varint,2,opt,name=visible_chunks,json=visibleChunks,proto3" json:"visible_chunks,omitempty"`
 	VisibleBytes  int64                  `protobuf:"varint,3,opt,name=visible_bytes,json=visibleBytes,proto3" json:"visible_bytes,omitempty"`
+	// In the order of their names.
+	Writers       []*Writer `protobuf:"bytes,5,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *DatasetInfo) GetVisibleBytes() int64 {
 		return x.VisibleBytes
 	}
 	return 0
+}
+
+func (x *DatasetInfo) GetWriters() []*Writer {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
 }
 
 type DeleteDatasetRequest struct {
@@ -2160,9 +2169,11 @@ type ListChangesRequest struct {
 	SinceMilliseconds int64 `protobuf:"varint,6,opt,name=since_milliseconds,json=sinceMilliseconds,proto3" json:"since_milliseconds,omitempty"`
 	// Selects one page of the changes that ended last, latest first, without those that were unchanged.
 	// It ignores before_id and pending_only.
-	LatestEnded   bool `protobuf:"varint,8,opt,name=latest_ended,json=latestEnded,proto3" json:"latest_ended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatestEnded bool `protobuf:"varint,8,opt,name=latest_ended,json=latestEnded,proto3" json:"latest_ended,omitempty"`
+	// With latest_ended: leaves out appends, reorganizations and compactions.
+	CorrectionsOnly bool `protobuf:"varint,9,opt,name=corrections_only,json=correctionsOnly,proto3" json:"corrections_only,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListChangesRequest) Reset() {
@@ -2240,6 +2251,13 @@ func (x *ListChangesRequest) GetSinceMilliseconds() int64 {
 func (x *ListChangesRequest) GetLatestEnded() bool {
 	if x != nil {
 		return x.LatestEnded
+	}
+	return false
+}
+
+func (x *ListChangesRequest) GetCorrectionsOnly() bool {
+	if x != nil {
+		return x.CorrectionsOnly
 	}
 	return false
 }
@@ -5301,11 +5319,12 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"\x15\n" +
 	"\x13ListDatasetsRequest\"N\n" +
 	"\x14ListDatasetsResponse\x126\n" +
-	"\bdatasets\x18\x01 \x03(\v2\x1a.chunksched.v1.DatasetInfoR\bdatasets\"\x91\x01\n" +
+	"\bdatasets\x18\x01 \x03(\v2\x1a.chunksched.v1.DatasetInfoR\bdatasets\"\xc2\x01\n" +
 	"\vDatasetInfo\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
-	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytesJ\x04\b\x04\x10\x05\"\x9d\x02\n" +
+	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\x12/\n" +
+	"\awriters\x18\x05 \x03(\v2\x15.chunksched.v1.WriterR\awritersJ\x04\b\x04\x10\x05\"\x9d\x02\n" +
 	"\x14DeleteDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
@@ -5453,7 +5472,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"B\n" +
 	"\x11GetChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x83\x02\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xae\x02\n" +
 	"\x12ListChangesRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12!\n" +
 	"\fpending_only\x18\x02 \x01(\bR\vpendingOnly\x12\x1b\n" +
@@ -5461,7 +5480,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0eoldest_pending\x18\x05 \x01(\bR\roldestPending\x12-\n" +
 	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMilliseconds\x12!\n" +
-	"\flatest_ended\x18\b \x01(\bR\vlatestEndedJ\x04\b\a\x10\b\"x\n" +
+	"\flatest_ended\x18\b \x01(\bR\vlatestEnded\x12)\n" +
+	"\x10corrections_only\x18\t \x01(\bR\x0fcorrectionsOnlyJ\x04\b\a\x10\b\"x\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12$\n" +
 	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeIdJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"]\n" +
@@ -5852,27 +5872,28 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	nil,                              // 80: chunksched.v1.TableDescription.JsonRowCountsEntry
 	nil,                              // 81: chunksched.v1.UploadPart.HeadersEntry
 	(*Dataset)(nil),                  // 82: chunksched.v1.Dataset
-	(*Change)(nil),                   // 83: chunksched.v1.Change
-	(*KeyRange)(nil),                 // 84: chunksched.v1.KeyRange
-	(*ChunkSpec)(nil),                // 85: chunksched.v1.ChunkSpec
-	(*ChangeRequest)(nil),            // 86: chunksched.v1.ChangeRequest
-	(*Conflict)(nil),                 // 87: chunksched.v1.Conflict
-	(Liveness)(0),                    // 88: chunksched.v1.Liveness
-	(ReplicaState)(0),                // 89: chunksched.v1.ReplicaState
-	(Reason)(0),                      // 90: chunksched.v1.Reason
-	(*WorkerSpec)(nil),               // 91: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),             // 92: chunksched.v1.WorkerStatus
-	(*Settings)(nil),                 // 93: chunksched.v1.Settings
-	(*RevokeOperatorRequest)(nil),    // 94: chunksched.v1.RevokeOperatorRequest
-	(*CreateInvitationRequest)(nil),  // 95: chunksched.v1.CreateInvitationRequest
-	(*ListInvitationsRequest)(nil),   // 96: chunksched.v1.ListInvitationsRequest
-	(*RevokeInvitationRequest)(nil),  // 97: chunksched.v1.RevokeInvitationRequest
-	(*GetUsageRequest)(nil),          // 98: chunksched.v1.GetUsageRequest
-	(*RevokeOperatorResponse)(nil),   // 99: chunksched.v1.RevokeOperatorResponse
-	(*CreateInvitationResponse)(nil), // 100: chunksched.v1.CreateInvitationResponse
-	(*ListInvitationsResponse)(nil),  // 101: chunksched.v1.ListInvitationsResponse
-	(*RevokeInvitationResponse)(nil), // 102: chunksched.v1.RevokeInvitationResponse
-	(*GetUsageResponse)(nil),         // 103: chunksched.v1.GetUsageResponse
+	(*Writer)(nil),                   // 83: chunksched.v1.Writer
+	(*Change)(nil),                   // 84: chunksched.v1.Change
+	(*KeyRange)(nil),                 // 85: chunksched.v1.KeyRange
+	(*ChunkSpec)(nil),                // 86: chunksched.v1.ChunkSpec
+	(*ChangeRequest)(nil),            // 87: chunksched.v1.ChangeRequest
+	(*Conflict)(nil),                 // 88: chunksched.v1.Conflict
+	(Liveness)(0),                    // 89: chunksched.v1.Liveness
+	(ReplicaState)(0),                // 90: chunksched.v1.ReplicaState
+	(Reason)(0),                      // 91: chunksched.v1.Reason
+	(*WorkerSpec)(nil),               // 92: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),             // 93: chunksched.v1.WorkerStatus
+	(*Settings)(nil),                 // 94: chunksched.v1.Settings
+	(*RevokeOperatorRequest)(nil),    // 95: chunksched.v1.RevokeOperatorRequest
+	(*CreateInvitationRequest)(nil),  // 96: chunksched.v1.CreateInvitationRequest
+	(*ListInvitationsRequest)(nil),   // 97: chunksched.v1.ListInvitationsRequest
+	(*RevokeInvitationRequest)(nil),  // 98: chunksched.v1.RevokeInvitationRequest
+	(*GetUsageRequest)(nil),          // 99: chunksched.v1.GetUsageRequest
+	(*RevokeOperatorResponse)(nil),   // 100: chunksched.v1.RevokeOperatorResponse
+	(*CreateInvitationResponse)(nil), // 101: chunksched.v1.CreateInvitationResponse
+	(*ListInvitationsResponse)(nil),  // 102: chunksched.v1.ListInvitationsResponse
+	(*RevokeInvitationResponse)(nil), // 103: chunksched.v1.RevokeInvitationResponse
+	(*GetUsageResponse)(nil),         // 104: chunksched.v1.GetUsageResponse
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
 	82,  // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
@@ -5881,135 +5902,136 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	82,  // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,   // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
 	82,  // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
-	83,  // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
-	84,  // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
-	77,  // 8: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
-	85,  // 9: chunksched.v1.CheckChunksRequest.chunks:type_name -> chunksched.v1.ChunkSpec
-	12,  // 10: chunksched.v1.CheckChunksRequest.description:type_name -> chunksched.v1.TableDescription
-	78,  // 11: chunksched.v1.TableDescription.columns:type_name -> chunksched.v1.TableDescription.ColumnsEntry
-	79,  // 12: chunksched.v1.TableDescription.table_sizes:type_name -> chunksched.v1.TableDescription.TableSizesEntry
-	80,  // 13: chunksched.v1.TableDescription.json_row_counts:type_name -> chunksched.v1.TableDescription.JsonRowCountsEntry
-	18,  // 14: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
-	23,  // 15: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	81,  // 16: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	86,  // 17: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	83,  // 18: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	86,  // 19: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	32,  // 20: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	83,  // 21: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	87,  // 22: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
-	83,  // 23: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	83,  // 24: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	83,  // 25: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	84,  // 26: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	41,  // 27: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	84,  // 28: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	85,  // 29: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	42,  // 30: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	41,  // 31: chunksched.v1.ChunkInfo.parts:type_name -> chunksched.v1.ChunkInfo
-	88,  // 32: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	89,  // 33: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	90,  // 34: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	41,  // 35: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	52,  // 36: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	51,  // 37: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	49,  // 38: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	50,  // 39: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	48,  // 40: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
-	47,  // 41: chunksched.v1.GetStatusResponse.parts:type_name -> chunksched.v1.PartsStatus
-	52,  // 42: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	52,  // 43: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	57,  // 44: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	58,  // 45: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	91,  // 46: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	92,  // 47: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	93,  // 48: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	93,  // 49: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	93,  // 50: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	83,  // 51: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
-	0,   // 52: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,   // 53: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,   // 54: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,   // 55: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	19,  // 56: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	21,  // 57: chunksched.v1.SchedulerService.ConfirmUpload:input_type -> chunksched.v1.ConfirmUploadRequest
-	24,  // 58: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	14,  // 59: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	9,   // 60: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
-	11,  // 61: chunksched.v1.SchedulerService.CheckChunks:input_type -> chunksched.v1.CheckChunksRequest
-	16,  // 62: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	26,  // 63: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
-	28,  // 64: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	30,  // 65: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	33,  // 66: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	35,  // 67: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	37,  // 68: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	39,  // 69: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	43,  // 70: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	45,  // 71: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	53,  // 72: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	55,  // 73: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	59,  // 74: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	61,  // 75: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	63,  // 76: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	94,  // 77: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
-	95,  // 78: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
-	96,  // 79: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
-	97,  // 80: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
-	98,  // 81: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
-	65,  // 82: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	67,  // 83: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	69,  // 84: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	71,  // 85: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	73,  // 86: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	73,  // 87: chunksched.v1.SchedulerService.RestoreAsCopy:input_type -> chunksched.v1.RestoreRequest
-	75,  // 88: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
-	75,  // 89: chunksched.v1.SchedulerService.DeclareCopy:input_type -> chunksched.v1.RecoveryRequest
-	75,  // 90: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
-	1,   // 91: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,   // 92: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,   // 93: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,   // 94: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	20,  // 95: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	22,  // 96: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
-	25,  // 97: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	15,  // 98: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	10,  // 99: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
-	13,  // 100: chunksched.v1.SchedulerService.CheckChunks:output_type -> chunksched.v1.CheckChunksResponse
-	17,  // 101: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	27,  // 102: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	29,  // 103: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	31,  // 104: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	34,  // 105: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	36,  // 106: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	38,  // 107: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	40,  // 108: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	44,  // 109: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	46,  // 110: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	54,  // 111: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	56,  // 112: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	60,  // 113: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	62,  // 114: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	64,  // 115: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	99,  // 116: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
-	100, // 117: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
-	101, // 118: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
-	102, // 119: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
-	103, // 120: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
-	66,  // 121: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	68,  // 122: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	70,  // 123: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	72,  // 124: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	74,  // 125: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	74,  // 126: chunksched.v1.SchedulerService.RestoreAsCopy:output_type -> chunksched.v1.RestoreResponse
-	76,  // 127: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
-	76,  // 128: chunksched.v1.SchedulerService.DeclareCopy:output_type -> chunksched.v1.RecoveryResponse
-	76,  // 129: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
-	91,  // [91:130] is the sub-list for method output_type
-	52,  // [52:91] is the sub-list for method input_type
-	52,  // [52:52] is the sub-list for extension type_name
-	52,  // [52:52] is the sub-list for extension extendee
-	0,   // [0:52] is the sub-list for field type_name
+	83,  // 6: chunksched.v1.DatasetInfo.writers:type_name -> chunksched.v1.Writer
+	84,  // 7: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
+	85,  // 8: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
+	77,  // 9: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
+	86,  // 10: chunksched.v1.CheckChunksRequest.chunks:type_name -> chunksched.v1.ChunkSpec
+	12,  // 11: chunksched.v1.CheckChunksRequest.description:type_name -> chunksched.v1.TableDescription
+	78,  // 12: chunksched.v1.TableDescription.columns:type_name -> chunksched.v1.TableDescription.ColumnsEntry
+	79,  // 13: chunksched.v1.TableDescription.table_sizes:type_name -> chunksched.v1.TableDescription.TableSizesEntry
+	80,  // 14: chunksched.v1.TableDescription.json_row_counts:type_name -> chunksched.v1.TableDescription.JsonRowCountsEntry
+	18,  // 15: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
+	23,  // 16: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
+	81,  // 17: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	87,  // 18: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	84,  // 19: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	87,  // 20: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	32,  // 21: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	84,  // 22: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	88,  // 23: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
+	84,  // 24: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	84,  // 25: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	84,  // 26: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	85,  // 27: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	41,  // 28: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	85,  // 29: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	86,  // 30: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	42,  // 31: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	41,  // 32: chunksched.v1.ChunkInfo.parts:type_name -> chunksched.v1.ChunkInfo
+	89,  // 33: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	90,  // 34: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	91,  // 35: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	41,  // 36: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	52,  // 37: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	51,  // 38: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	49,  // 39: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	50,  // 40: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	48,  // 41: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
+	47,  // 42: chunksched.v1.GetStatusResponse.parts:type_name -> chunksched.v1.PartsStatus
+	52,  // 43: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	52,  // 44: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	57,  // 45: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	58,  // 46: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	92,  // 47: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	93,  // 48: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	94,  // 49: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	94,  // 50: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	94,  // 51: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	84,  // 52: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
+	0,   // 53: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,   // 54: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,   // 55: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,   // 56: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	19,  // 57: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	21,  // 58: chunksched.v1.SchedulerService.ConfirmUpload:input_type -> chunksched.v1.ConfirmUploadRequest
+	24,  // 59: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	14,  // 60: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	9,   // 61: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
+	11,  // 62: chunksched.v1.SchedulerService.CheckChunks:input_type -> chunksched.v1.CheckChunksRequest
+	16,  // 63: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	26,  // 64: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
+	28,  // 65: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	30,  // 66: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	33,  // 67: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	35,  // 68: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	37,  // 69: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	39,  // 70: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	43,  // 71: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	45,  // 72: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	53,  // 73: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	55,  // 74: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	59,  // 75: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	61,  // 76: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	63,  // 77: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	95,  // 78: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
+	96,  // 79: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
+	97,  // 80: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
+	98,  // 81: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
+	99,  // 82: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
+	65,  // 83: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	67,  // 84: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	69,  // 85: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	71,  // 86: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	73,  // 87: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	73,  // 88: chunksched.v1.SchedulerService.RestoreAsCopy:input_type -> chunksched.v1.RestoreRequest
+	75,  // 89: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
+	75,  // 90: chunksched.v1.SchedulerService.DeclareCopy:input_type -> chunksched.v1.RecoveryRequest
+	75,  // 91: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
+	1,   // 92: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,   // 93: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,   // 94: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,   // 95: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	20,  // 96: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	22,  // 97: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
+	25,  // 98: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	15,  // 99: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	10,  // 100: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
+	13,  // 101: chunksched.v1.SchedulerService.CheckChunks:output_type -> chunksched.v1.CheckChunksResponse
+	17,  // 102: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	27,  // 103: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	29,  // 104: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	31,  // 105: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	34,  // 106: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	36,  // 107: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	38,  // 108: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	40,  // 109: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	44,  // 110: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	46,  // 111: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	54,  // 112: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	56,  // 113: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	60,  // 114: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	62,  // 115: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	64,  // 116: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	100, // 117: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
+	101, // 118: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
+	102, // 119: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
+	103, // 120: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
+	104, // 121: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
+	66,  // 122: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	68,  // 123: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	70,  // 124: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	72,  // 125: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	74,  // 126: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	74,  // 127: chunksched.v1.SchedulerService.RestoreAsCopy:output_type -> chunksched.v1.RestoreResponse
+	76,  // 128: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
+	76,  // 129: chunksched.v1.SchedulerService.DeclareCopy:output_type -> chunksched.v1.RecoveryResponse
+	76,  // 130: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
+	92,  // [92:131] is the sub-list for method output_type
+	53,  // [53:92] is the sub-list for method input_type
+	53,  // [53:53] is the sub-list for extension type_name
+	53,  // [53:53] is the sub-list for extension extendee
+	0,   // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }

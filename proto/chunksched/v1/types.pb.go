@@ -522,6 +522,10 @@ const (
 	ConflictKind_CONFLICT_KIND_UNEXPECTED_VERSIONS ConflictKind = 3
 	// The base is from the future, from a lost history, or from before the dataset's creation.
 	ConflictKind_CONFLICT_KIND_INVALID_BASE ConflictKind = 4
+	// A writer's sequence was used for other contents, or the call does not continue that writer's changes.
+	ConflictKind_CONFLICT_KIND_SEQUENCE ConflictKind = 5
+	// A reorganization starts below the finalized key, or a compaction ends above it.
+	ConflictKind_CONFLICT_KIND_FINALIZED_KEY ConflictKind = 6
 )
 
 // Enum value maps for ConflictKind.
@@ -532,6 +536,8 @@ var (
 		2: "CONFLICT_KIND_PENDING",
 		3: "CONFLICT_KIND_UNEXPECTED_VERSIONS",
 		4: "CONFLICT_KIND_INVALID_BASE",
+		5: "CONFLICT_KIND_SEQUENCE",
+		6: "CONFLICT_KIND_FINALIZED_KEY",
 	}
 	ConflictKind_value = map[string]int32{
 		"CONFLICT_KIND_UNSPECIFIED":         0,
@@ -539,6 +545,8 @@ var (
 		"CONFLICT_KIND_PENDING":             2,
 		"CONFLICT_KIND_UNEXPECTED_VERSIONS": 3,
 		"CONFLICT_KIND_INVALID_BASE":        4,
+		"CONFLICT_KIND_SEQUENCE":            5,
+		"CONFLICT_KIND_FINALIZED_KEY":       6,
 	}
 )
 
@@ -689,7 +697,9 @@ type Dataset struct {
 	// Likewise: the key fields of the deleted datasets of this name, the newest first.
 	FormerKeyFields []*FormerKeyField `protobuf:"bytes,291,rep,name=former_key_fields,json=formerKeyFields,proto3" json:"former_key_fields,omitempty"`
 	// What publishers index in new chunks. An update replaces the indexes of the tables that it names.
-	Indexes       []*TableIndexes `protobuf:"bytes,292,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes []*TableIndexes `protobuf:"bytes,292,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// No reorganization is expected below this key. It never exceeds the end of the last visible chunk.
+	FinalizedKey  *int64 `protobuf:"varint,300,opt,name=finalized_key,json=finalizedKey,proto3,oneof" json:"finalized_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +802,13 @@ func (x *Dataset) GetIndexes() []*TableIndexes {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *Dataset) GetFinalizedKey() int64 {
+	if x != nil && x.FinalizedKey != nil {
+		return *x.FinalizedKey
+	}
+	return 0
 }
 
 // The key field of consecutive deleted datasets of one name.
@@ -1879,8 +1896,15 @@ type ChangeRequest struct {
 	AllowShrink bool `protobuf:"varint,23,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
 	// Permits a Parquet chunk whose schema is not that of a chunk that it replaces or adjoins.
 	AllowSchemaChange bool `protobuf:"varint,170,opt,name=allow_schema_change,json=allowSchemaChange,proto3" json:"allow_schema_change,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Makes the request a call of a writer, whose changes are accepted and published in order.
+	Writer *WriterCall `protobuf:"bytes,180,opt,name=writer,proto3" json:"writer,omitempty"`
+	// The publication raises Dataset.finalized_key to this key, or to the end of the last visible chunk if that is lower.
+	FinalizedKey *int64 `protobuf:"varint,181,opt,name=finalized_key,json=finalizedKey,proto3,oneof" json:"finalized_key,omitempty"`
+	// The only addition has exactly the rows of expected_versions, which touch and tile its range below the finalized
+	// key. The change stamps no key, and any other change of its keys cancels it until it is decided.
+	Compaction    bool `protobuf:"varint,182,opt,name=compaction,proto3" json:"compaction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
@@ -2053,6 +2077,269 @@ func (x *ChangeRequest) GetAllowSchemaChange() bool {
 	return false
 }
 
+func (x *ChangeRequest) GetWriter() *WriterCall {
+	if x != nil {
+		return x.Writer
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetFinalizedKey() int64 {
+	if x != nil && x.FinalizedKey != nil {
+		return *x.FinalizedKey
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetCompaction() bool {
+	if x != nil {
+		return x.Compaction
+	}
+	return false
+}
+
+// WriterCall orders a change among those of one writer of its dataset. The change may alter the keys that this writer
+// decided last without a base.
+type WriterCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Consecutive, from 1. A call waits for its predecessor. A used sequence returns its first change.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Also removes every chunk from the first addition's start upward.
+	Reorganize bool `protobuf:"varint,3,opt,name=reorganize,proto3" json:"reorganize,omitempty"`
+	// Optional: any value that identifies the call's contents. If previous_fingerprint is not zero, it must be that of
+	// the preceding call, or Writer.fingerprint. That keeps the delayed calls of two processes from interleaving.
+	Fingerprint         uint64 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	PreviousFingerprint uint64 `protobuf:"fixed64,5,opt,name=previous_fingerprint,json=previousFingerprint,proto3" json:"previous_fingerprint,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *WriterCall) Reset() {
+	*x = WriterCall{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterCall) ProtoMessage() {}
+
+func (x *WriterCall) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterCall.ProtoReflect.Descriptor instead.
+func (*WriterCall) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WriterCall) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WriterCall) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *WriterCall) GetReorganize() bool {
+	if x != nil {
+		return x.Reorganize
+	}
+	return false
+}
+
+func (x *WriterCall) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *WriterCall) GetPreviousFingerprint() uint64 {
+	if x != nil {
+		return x.PreviousFingerprint
+	}
+	return 0
+}
+
+// Writer is the state of a writer. It outlives the deletion of its dataset.
+type Writer struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Dataset      string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Name         string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	NextSequence uint64                 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// Where its next append starts: the end of its chunks, including the pending ones. Not set if it has none.
+	NextKey *int64 `protobuf:"varint,4,opt,name=next_key,json=nextKey,proto3,oneof" json:"next_key,omitempty"`
+	// The value for the next call's previous_fingerprint.
+	Fingerprint uint64 `protobuf:"fixed64,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Set from a failure until the writer resumes.
+	Stop          *WriterStop `protobuf:"bytes,6,opt,name=stop,proto3" json:"stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Writer) Reset() {
+	*x = Writer{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Writer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Writer) ProtoMessage() {}
+
+func (x *Writer) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Writer.ProtoReflect.Descriptor instead.
+func (*Writer) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Writer) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *Writer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Writer) GetNextSequence() uint64 {
+	if x != nil {
+		return x.NextSequence
+	}
+	return 0
+}
+
+func (x *Writer) GetNextKey() int64 {
+	if x != nil && x.NextKey != nil {
+		return *x.NextKey
+	}
+	return 0
+}
+
+func (x *Writer) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Writer) GetStop() *WriterStop {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+// WriterStop refuses the calls that would leave a hole. The writer resumes with a call that covers resume_key, or
+// whose base is at least snapshot.
+type WriterStop struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Reason   string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Snapshot uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The first key of the change that failed. Not set after a restore.
+	ResumeKey *int64 `protobuf:"varint,3,opt,name=resume_key,json=resumeKey,proto3,oneof" json:"resume_key,omitempty"`
+	// That change was a reorganization, so the call must be one too.
+	NeedsReorganization bool `protobuf:"varint,4,opt,name=needs_reorganization,json=needsReorganization,proto3" json:"needs_reorganization,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *WriterStop) Reset() {
+	*x = WriterStop{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterStop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterStop) ProtoMessage() {}
+
+func (x *WriterStop) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterStop.ProtoReflect.Descriptor instead.
+func (*WriterStop) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WriterStop) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *WriterStop) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *WriterStop) GetResumeKey() int64 {
+	if x != nil && x.ResumeKey != nil {
+		return *x.ResumeKey
+	}
+	return 0
+}
+
+func (x *WriterStop) GetNeedsReorganization() bool {
+	if x != nil {
+		return x.NeedsReorganization
+	}
+	return false
+}
+
 // Change is the status of a submitted change.
 type Change struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2096,6 +2383,11 @@ type Change struct {
 	// Wait for those changes too.
 	SharedCount   uint32   `protobuf:"varint,103,opt,name=shared_count,json=sharedCount,proto3" json:"shared_count,omitempty"`
 	SharedChanges []uint64 `protobuf:"varint,104,rep,packed,name=shared_changes,json=sharedChanges,proto3" json:"shared_changes,omitempty"`
+	// The name and the sequence of its WriterCall, if it has one.
+	Writer         string `protobuf:"bytes,180,opt,name=writer,proto3" json:"writer,omitempty"`
+	WriterSequence uint64 `protobuf:"varint,181,opt,name=writer_sequence,json=writerSequence,proto3" json:"writer_sequence,omitempty"`
+	// It is a compaction.
+	RowsUnchanged bool `protobuf:"varint,182,opt,name=rows_unchanged,json=rowsUnchanged,proto3" json:"rows_unchanged,omitempty"`
 	// The remaining fields are observations of the leader, and are not stored.
 	WaitingReason string `protobuf:"bytes,12,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
 	// Additions that have their floor of confirmed replicas.
@@ -2116,7 +2408,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[16]
+	mi := &file_chunksched_v1_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2420,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[16]
+	mi := &file_chunksched_v1_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2433,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Change) GetId() uint64 {
@@ -2305,6 +2597,27 @@ func (x *Change) GetSharedChanges() []uint64 {
 	return nil
 }
 
+func (x *Change) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *Change) GetWriterSequence() uint64 {
+	if x != nil {
+		return x.WriterSequence
+	}
+	return 0
+}
+
+func (x *Change) GetRowsUnchanged() bool {
+	if x != nil {
+		return x.RowsUnchanged
+	}
+	return false
+}
+
 func (x *Change) GetWaitingReason() string {
 	if x != nil {
 		return x.WaitingReason
@@ -2367,7 +2680,7 @@ type ChangePhase struct {
 
 func (x *ChangePhase) Reset() {
 	*x = ChangePhase{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[17]
+	mi := &file_chunksched_v1_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2692,7 @@ func (x *ChangePhase) String() string {
 func (*ChangePhase) ProtoMessage() {}
 
 func (x *ChangePhase) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[17]
+	mi := &file_chunksched_v1_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2705,7 @@ func (x *ChangePhase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePhase.ProtoReflect.Descriptor instead.
 func (*ChangePhase) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangePhase) GetName() string {
@@ -2418,7 +2731,7 @@ type Overload struct {
 
 func (x *Overload) Reset() {
 	*x = Overload{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[18]
+	mi := &file_chunksched_v1_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2743,7 @@ func (x *Overload) String() string {
 func (*Overload) ProtoMessage() {}
 
 func (x *Overload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[18]
+	mi := &file_chunksched_v1_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2756,7 @@ func (x *Overload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overload.ProtoReflect.Descriptor instead.
 func (*Overload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{21}
 }
 
 // Conflict is the detail of a refusal that repeating the request cannot resolve.
@@ -2459,14 +2772,16 @@ type Conflict struct {
 	Change uint64 `protobuf:"varint,5,opt,name=change,proto3" json:"change,omitempty"`
 	Author string `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
 	// Set only in the refusals that v0.4.0 has stored. It is no safe base.
-	RequiredBase  uint64 `protobuf:"varint,7,opt,name=required_base,json=requiredBase,proto3" json:"required_base,omitempty"`
+	RequiredBase uint64 `protobuf:"varint,7,opt,name=required_base,json=requiredBase,proto3" json:"required_base,omitempty"`
+	// Of CONFLICT_KIND_SEQUENCE: the writer's next sequence.
+	NextSequence  uint64 `protobuf:"varint,8,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[19]
+	mi := &file_chunksched_v1_types_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2793,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[19]
+	mi := &file_chunksched_v1_types_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2806,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Conflict) GetKind() ConflictKind {
@@ -2543,6 +2858,13 @@ func (x *Conflict) GetRequiredBase() uint64 {
 	return 0
 }
 
+func (x *Conflict) GetNextSequence() uint64 {
+	if x != nil {
+		return x.NextSequence
+	}
+	return 0
+}
+
 // AcceptSchema is the result of a scheduler's comparison of a pending version's schema.
 type AcceptSchema struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2556,7 +2878,7 @@ type AcceptSchema struct {
 
 func (x *AcceptSchema) Reset() {
 	*x = AcceptSchema{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[20]
+	mi := &file_chunksched_v1_types_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2890,7 @@ func (x *AcceptSchema) String() string {
 func (*AcceptSchema) ProtoMessage() {}
 
 func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[20]
+	mi := &file_chunksched_v1_types_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2903,7 @@ func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptSchema.ProtoReflect.Descriptor instead.
 func (*AcceptSchema) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcceptSchema) GetVersion() uint64 {
@@ -2617,7 +2939,7 @@ type WorkerContact struct {
 
 func (x *WorkerContact) Reset() {
 	*x = WorkerContact{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[21]
+	mi := &file_chunksched_v1_types_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2951,7 @@ func (x *WorkerContact) String() string {
 func (*WorkerContact) ProtoMessage() {}
 
 func (x *WorkerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[21]
+	mi := &file_chunksched_v1_types_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2964,7 @@ func (x *WorkerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerContact.ProtoReflect.Descriptor instead.
 func (*WorkerContact) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WorkerContact) GetName() string {
@@ -2678,7 +3000,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\x8a\x03\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xc7\x03\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x1b\n" +
@@ -2690,8 +3012,10 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\xdc\x01 \x01(\x04R\tcreatedAt\x12J\n" +
 	"\x11former_key_fields\x18\xa3\x02 \x03(\v2\x1d.chunksched.v1.FormerKeyFieldR\x0fformerKeyFields\x126\n" +
-	"\aindexes\x18\xa4\x02 \x03(\v2\x1b.chunksched.v1.TableIndexesR\aindexesB\b\n" +
-	"\x06_parts\":\n" +
+	"\aindexes\x18\xa4\x02 \x03(\v2\x1b.chunksched.v1.TableIndexesR\aindexes\x12)\n" +
+	"\rfinalized_key\x18\xac\x02 \x01(\x03H\x01R\ffinalizedKey\x88\x01\x01B\b\n" +
+	"\x06_partsB\x10\n" +
+	"\x0e_finalized_key\":\n" +
 	"\x0eFormerKeyField\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\"\xe7\x03\n" +
@@ -2783,7 +3107,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\"9\n" +
 	"\tRelayList\x12,\n" +
-	"\x06relays\x18\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\"\xb1\x06\n" +
+	"\x06relays\x18\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\"\xc3\a\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
@@ -2807,8 +3131,39 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"allowEmpty\x12#\n" +
 	"\rrevert_change\x18\v \x01(\x04R\frevertChange\x12!\n" +
 	"\fallow_shrink\x18\x17 \x01(\bR\vallowShrink\x12/\n" +
-	"\x13allow_schema_change\x18\xaa\x01 \x01(\bR\x11allowSchemaChangeB\v\n" +
-	"\t_based_onJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\xce\b\n" +
+	"\x13allow_schema_change\x18\xaa\x01 \x01(\bR\x11allowSchemaChange\x122\n" +
+	"\x06writer\x18\xb4\x01 \x01(\v2\x19.chunksched.v1.WriterCallR\x06writer\x12)\n" +
+	"\rfinalized_key\x18\xb5\x01 \x01(\x03H\x01R\ffinalizedKey\x88\x01\x01\x12\x1f\n" +
+	"\n" +
+	"compaction\x18\xb6\x01 \x01(\bR\n" +
+	"compactionB\v\n" +
+	"\t_based_onB\x10\n" +
+	"\x0e_finalized_keyJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\xb1\x01\n" +
+	"\n" +
+	"WriterCall\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1e\n" +
+	"\n" +
+	"reorganize\x18\x03 \x01(\bR\n" +
+	"reorganize\x12 \n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x121\n" +
+	"\x14previous_fingerprint\x18\x05 \x01(\x06R\x13previousFingerprint\"\xd9\x01\n" +
+	"\x06Writer\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
+	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12\x1e\n" +
+	"\bnext_key\x18\x04 \x01(\x03H\x00R\anextKey\x88\x01\x01\x12 \n" +
+	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\x12-\n" +
+	"\x04stop\x18\x06 \x01(\v2\x19.chunksched.v1.WriterStopR\x04stopB\v\n" +
+	"\t_next_key\"\xa6\x01\n" +
+	"\n" +
+	"WriterStop\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\"\n" +
+	"\n" +
+	"resume_key\x18\x03 \x01(\x03H\x00R\tresumeKey\x88\x01\x01\x121\n" +
+	"\x14needs_reorganization\x18\x04 \x01(\bR\x13needsReorganizationB\r\n" +
+	"\v_resume_key\"\xb9\t\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x120\n" +
@@ -2836,7 +3191,10 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\adecided\x18e \x01(\bR\adecided\x12!\n" +
 	"\fcancelled_by\x18f \x01(\tR\vcancelledBy\x12!\n" +
 	"\fshared_count\x18g \x01(\rR\vsharedCount\x12%\n" +
-	"\x0eshared_changes\x18h \x03(\x04R\rsharedChanges\x12%\n" +
+	"\x0eshared_changes\x18h \x03(\x04R\rsharedChanges\x12\x17\n" +
+	"\x06writer\x18\xb4\x01 \x01(\tR\x06writer\x12(\n" +
+	"\x0fwriter_sequence\x18\xb5\x01 \x01(\x04R\x0ewriterSequence\x12&\n" +
+	"\x0erows_unchanged\x18\xb6\x01 \x01(\bR\rrowsUnchanged\x12%\n" +
 	"\x0ewaiting_reason\x18\f \x01(\tR\rwaitingReason\x12\x1f\n" +
 	"\vready_count\x18\r \x01(\rR\n" +
 	"readyCount\x12\x16\n" +
@@ -2851,7 +3209,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\n" +
 	"\n" +
-	"\bOverload\"\xf3\x01\n" +
+	"\bOverload\"\x98\x02\n" +
 	"\bConflict\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.chunksched.v1.ConflictKindR\x04kind\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12+\n" +
@@ -2859,7 +3217,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\x04R\bsnapshot\x12\x16\n" +
 	"\x06change\x18\x05 \x01(\x04R\x06change\x12\x16\n" +
 	"\x06author\x18\x06 \x01(\tR\x06author\x12#\n" +
-	"\rrequired_base\x18\a \x01(\x04R\frequiredBase\"p\n" +
+	"\rrequired_base\x18\a \x01(\x04R\frequiredBase\x12#\n" +
+	"\rnext_sequence\x18\b \x01(\x04R\fnextSequence\"p\n" +
 	"\fAcceptSchema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vschema_hash\x18\x02 \x01(\x06R\n" +
@@ -2923,13 +3282,15 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x14CHANGE_STATE_VISIBLE\x10\x02\x12\x1b\n" +
 	"\x17CHANGE_STATE_SUPERSEDED\x10\x03\x12\x1a\n" +
 	"\x16CHANGE_STATE_CANCELLED\x10\x04\x12\x17\n" +
-	"\x13CHANGE_STATE_FAILED\x10\x05*\xaa\x01\n" +
+	"\x13CHANGE_STATE_FAILED\x10\x05*\xe7\x01\n" +
 	"\fConflictKind\x12\x1d\n" +
 	"\x19CONFLICT_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15CONFLICT_KIND_DECIDED\x10\x01\x12\x19\n" +
 	"\x15CONFLICT_KIND_PENDING\x10\x02\x12%\n" +
 	"!CONFLICT_KIND_UNEXPECTED_VERSIONS\x10\x03\x12\x1e\n" +
-	"\x1aCONFLICT_KIND_INVALID_BASE\x10\x04BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\x1aCONFLICT_KIND_INVALID_BASE\x10\x04\x12\x1a\n" +
+	"\x16CONFLICT_KIND_SEQUENCE\x10\x05\x12\x1f\n" +
+	"\x1bCONFLICT_KIND_FINALIZED_KEY\x10\x06BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_types_proto_rawDescOnce sync.Once
@@ -2944,7 +3305,7 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),       // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),       // 1: chunksched.v1.ObjectState
@@ -2971,20 +3332,23 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*Relay)(nil),          // 22: chunksched.v1.Relay
 	(*RelayList)(nil),      // 23: chunksched.v1.RelayList
 	(*ChangeRequest)(nil),  // 24: chunksched.v1.ChangeRequest
-	(*Change)(nil),         // 25: chunksched.v1.Change
-	(*ChangePhase)(nil),    // 26: chunksched.v1.ChangePhase
-	(*Overload)(nil),       // 27: chunksched.v1.Overload
-	(*Conflict)(nil),       // 28: chunksched.v1.Conflict
-	(*AcceptSchema)(nil),   // 29: chunksched.v1.AcceptSchema
-	(*WorkerContact)(nil),  // 30: chunksched.v1.WorkerContact
-	nil,                    // 31: chunksched.v1.Settings.ValuesEntry
-	(*TableIndexes)(nil),   // 32: chunksched.v1.TableIndexes
+	(*WriterCall)(nil),     // 25: chunksched.v1.WriterCall
+	(*Writer)(nil),         // 26: chunksched.v1.Writer
+	(*WriterStop)(nil),     // 27: chunksched.v1.WriterStop
+	(*Change)(nil),         // 28: chunksched.v1.Change
+	(*ChangePhase)(nil),    // 29: chunksched.v1.ChangePhase
+	(*Overload)(nil),       // 30: chunksched.v1.Overload
+	(*Conflict)(nil),       // 31: chunksched.v1.Conflict
+	(*AcceptSchema)(nil),   // 32: chunksched.v1.AcceptSchema
+	(*WorkerContact)(nil),  // 33: chunksched.v1.WorkerContact
+	nil,                    // 34: chunksched.v1.Settings.ValuesEntry
+	(*TableIndexes)(nil),   // 35: chunksched.v1.TableIndexes
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	31, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	34, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	12, // 2: chunksched.v1.Dataset.former_key_fields:type_name -> chunksched.v1.FormerKeyField
-	32, // 3: chunksched.v1.Dataset.indexes:type_name -> chunksched.v1.TableIndexes
+	35, // 3: chunksched.v1.Dataset.indexes:type_name -> chunksched.v1.TableIndexes
 	0,  // 4: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
 	18, // 5: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
 	15, // 6: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
@@ -3002,17 +3366,19 @@ var file_chunksched_v1_types_proto_depIdxs = []int32{
 	13, // 18: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
 	10, // 19: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
 	6,  // 20: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
-	7,  // 21: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
-	6,  // 22: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
-	10, // 23: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
-	26, // 24: chunksched.v1.Change.timeline:type_name -> chunksched.v1.ChangePhase
-	8,  // 25: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
-	10, // 26: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	25, // 21: chunksched.v1.ChangeRequest.writer:type_name -> chunksched.v1.WriterCall
+	27, // 22: chunksched.v1.Writer.stop:type_name -> chunksched.v1.WriterStop
+	7,  // 23: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
+	6,  // 24: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
+	10, // 25: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
+	29, // 26: chunksched.v1.Change.timeline:type_name -> chunksched.v1.ChangePhase
+	8,  // 27: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
+	10, // 28: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_types_proto_init() }
@@ -3023,13 +3389,15 @@ func file_chunksched_v1_types_proto_init() {
 	file_chunksched_v1_index_proto_init()
 	file_chunksched_v1_types_proto_msgTypes[2].OneofWrappers = []any{}
 	file_chunksched_v1_types_proto_msgTypes[15].OneofWrappers = []any{}
+	file_chunksched_v1_types_proto_msgTypes[17].OneofWrappers = []any{}
+	file_chunksched_v1_types_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
