@@ -16,6 +16,7 @@ const (
 	sizeColumn
 	visibleFromColumn
 	formatColumn
+	rowsChangedAtColumn
 	chunkColumnCount
 )
 
@@ -39,6 +40,7 @@ func newChunkBlock(chunks []Chunk) chunkBlock {
 		values[endColumn*count+index], values[lengthColumn*count+index] = chunk.End, chunk.End-chunk.Start
 		values[versionColumn*count+index], values[sizeColumn*count+index] = int64(chunk.Version), chunk.Size
 		values[visibleFromColumn*count+index], values[formatColumn*count+index] = int64(chunk.VisibleFrom), int64(chunk.Format)
+		values[rowsChangedAtColumn*count+index] = int64(chunk.rowsChangedAt)
 		replicas = appendReplicaList(replicas, chunk.Replicas)
 	}
 	block := chunkBlock{replicas: cloneBytes(replicas)}
@@ -102,6 +104,7 @@ func (b *chunkBlock) readDescription(chunk *Chunk, index int) {
 	chunk.End, chunk.Version = columns.getValue(endColumn, index), uint64(columns.getValue(versionColumn, index))
 	chunk.Start, chunk.Size = chunk.End-columns.getValue(lengthColumn, index), columns.getValue(sizeColumn, index)
 	chunk.VisibleFrom, chunk.Format = uint64(columns.getValue(visibleFromColumn, index)), pb.ChunkFormat(columns.getValue(formatColumn, index))
+	chunk.rowsChangedAt = uint64(columns.getValue(rowsChangedAtColumn, index))
 }
 
 // replaceReplicas returns a block that shares the descriptions of b.

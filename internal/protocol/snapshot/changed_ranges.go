@@ -1,10 +1,6 @@
 package snapshot
 
-import (
-	"cmp"
-	"math"
-	"slices"
-)
+import "math"
 
 // KeyRange is the half-open range [Start, End).
 type KeyRange struct {
@@ -59,12 +55,7 @@ func (d *Dataset) visitChangedChunks(number uint64, visit func(*Chunk)) {
 func (d *Dataset) ListChangedRanges(number uint64) []KeyRange {
 	var changed []KeyRange
 	d.visitChangedChunks(number, func(chunk *Chunk) { changed = appendRange(changed, KeyRange{chunk.Start, chunk.End}) })
-	slices.SortFunc(changed, func(a, b KeyRange) int { return cmp.Compare(a.Start, b.Start) })
-	merged := []KeyRange{}
-	for _, next := range changed {
-		merged = appendRange(merged, next)
-	}
-	return merged
+	return MergeRanges(changed)
 }
 
 // appendRange extends the last range instead, if next starts within it or at its end.

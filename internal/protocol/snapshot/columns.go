@@ -42,6 +42,10 @@ func (w *columnWriter) appendChunk(page *pb.SnapshotDelta, chunk *Chunk) {
 	c.Replicas = append(c.Replicas, chunk.Replicas...)
 	c.Digests = append(append(c.Digests, chunk.SHA256[:]...), chunk.Root[:]...)
 	c.Formats = append(c.Formats, chunk.Format)
+	if chunk.rowsChangedAt != 0 {
+		c.RowsAges = append(c.RowsAges, make([]uint64, len(c.Sizes)-1-len(c.RowsAges))...)
+		c.RowsAges = append(c.RowsAges, chunk.VisibleFrom-chunk.rowsChangedAt)
+	}
 	w.previous = *chunk
 }
 
@@ -99,6 +103,9 @@ func readColumns(c *pb.ChunkColumns, insert func(*pb.RoutingChunk) error) error 
 		chunk.Start = chunk.End + c.Gaps[index]
 		chunk.End, chunk.Size, chunk.ReplacedAt = chunk.Start+length, c.Sizes[index], c.ReplacedAt[index]
 		chunk.VisibleFrom += uint64(c.VisibleFromDifferences[index])
+		if chunk.RowsChangedAt = 0; index < len(c.RowsAges) && c.RowsAges[index] != 0 {
+			chunk.RowsChangedAt = chunk.VisibleFrom - c.RowsAges[index]
+		}
 		if uint64(replicaCount) > uint64(len(replicas)) {
 			return fmt.Errorf("version %d has %d replicas, but the column has %d left", chunk.Version, replicaCount, len(replicas))
 		}

@@ -145,6 +145,7 @@ func (e *editor) putDataset(message *pb.Dataset) error {
 	}
 	dataset.KeyField, dataset.formerKeyFields, dataset.Replicas = message.KeyField, message.FormerKeyFields, message.Replicas
 	dataset.Format, dataset.Deleted, dataset.CreatedAt, dataset.Indexes = message.Format, message.Deleted, message.CreatedAt, message.Indexes
+	dataset.FinalizedKey = message.FinalizedKey
 	e.entrySum.add(hashDataset(dataset.Dataset))
 	return nil
 }

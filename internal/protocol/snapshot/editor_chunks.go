@@ -83,6 +83,7 @@ func (c *Chunk) setFromMessage(message *pb.RoutingChunk, dataset unique.Handle[s
 	*c = Chunk{
 		Version: message.Version, Start: message.Start, End: message.End, Size: message.Size, Replicas: message.Replicas, Format: message.Format,
 		VisibleFrom: message.VisibleFrom, ReplacedAt: message.ReplacedAt, dataset: dataset, parent: message.Parent, offset: message.Offset,
+		rowsChangedAt: message.RowsChangedAt,
 	}
 	copy(c.SHA256[:], message.Sha256)
 	copy(c.Root[:], message.Root)

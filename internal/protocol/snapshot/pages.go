@@ -83,7 +83,7 @@ func (s *Snapshot) iteratePages(isTransient bool, chunks iter.Seq[*Chunk]) iter.
 			}
 			p.page.Datasets = append(p.page.Datasets, &pb.Dataset{
 				Name: dataset.Name, Replicas: dataset.Replicas, KeyField: dataset.KeyField, Format: dataset.Format, Deleted: dataset.Deleted, CreatedAt: dataset.CreatedAt,
-				FormerKeyFields: dataset.formerKeyFields, Indexes: dataset.Indexes,
+				FormerKeyFields: dataset.formerKeyFields, Indexes: dataset.Indexes, FinalizedKey: dataset.FinalizedKey,
 			})
 		}
 		for worker := range s.Workers() {

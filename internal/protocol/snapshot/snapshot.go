@@ -31,6 +31,8 @@ type Chunk struct {
 	// is zero while it is visible.
 	VisibleFrom uint64
 	ReplacedAt  uint64
+	// rowsChangedAt is that of pb.RoutingChunk.
+	rowsChangedAt uint64
 	// A handle is half the size of a string.
 	dataset unique.Handle[string]
 	// inlineReplicas is the array behind Replicas, if they fit.
@@ -101,6 +103,8 @@ type Dataset struct {
 	CreatedAt uint64
 	// Indexes are those that publishers are asked to build. They must not be modified.
 	Indexes []*pb.TableIndexes
+	// FinalizedKey is the first key that is not final, or nil. It must not be modified.
+	FinalizedKey *int64
 
 	formerKeyFields []*pb.FormerKeyField
 	handle          unique.Handle[string]

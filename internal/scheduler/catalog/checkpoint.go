@@ -187,7 +187,7 @@ func (c *Checkpoint) emitVersions(lock sync.Locker, emit func(*checkpointRecord)
 			return
 		}
 		for index := range rows {
-			if rows[index].rare != nil {
+			if !rows[index].fitsPage() {
 				deferredRows = append(deferredRows, rows[index])
 			}
 		}

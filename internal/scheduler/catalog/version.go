@@ -152,6 +152,7 @@ func (v Version) fillRecord(record *pb.CatalogVersion) {
 		RootSource: v.RootSource(), Patch: v.Patch().ToProto(), ObjectState: v.Object(), SchemaHash: v.SchemaHash(), NeedsSchemaCheck: v.needsSchemaCheck,
 		Phase: uint32(v.phase), VisibleFrom: v.visibleFrom, ReplacedAt: v.ReplacedAt(), Stamp: v.stamp.number, StampChange: v.stamp.change,
 		Details: v.getDetails(), NeedsTableCheck: v.needsTableCheck, Tables: v.Tables(),
+		RowsChangedAt: v.getRare().rowsChangedAt,
 	}
 	if v.HasRoot() {
 		record.Root = v.root[:]
@@ -179,7 +180,7 @@ func DecodeVersion(record *pb.CatalogVersion, dataset Dataset) (version Version,
 	version.setSchemaHash(record.GetSchemaHash())
 	version.setTables(record.GetTables())
 	patch, err := parsePatch(record.GetPatch())
-	version.setRare(rareFields{patch, cloneDetails(record.GetDetails()), record.GetReplacedAt()})
+	version.setRare(rareFields{patch, cloneDetails(record.GetDetails()), record.GetReplacedAt(), record.GetRowsChangedAt()})
 	return version, err
 }
 

@@ -10,10 +10,11 @@ import (
 )
 
 // This file defines pb.CatalogCheckpointRecord.version_page, which is a stored format. A page
-// holds versions without rare fields, and is decoded independently of all others.
+// holds the versions that fitsPage accepts, and is decoded independently of all others.
 
 // With tableNamesBit, which only the first row of a group can have, the names of that group's tables follow the row.
-const schemaCheckBit, tableCheckBit, tableNamesBit = 1, 2, 4
+// With rowsChangedBit, rowsChangedAt follows the row and those names.
+const schemaCheckBit, tableCheckBit, tableNamesBit, rowsChangedBit = 1, 2, 4, 8
 
 // pageGroup is stored once in each page, after the index in the first row that has it.
 type pageGroup struct {
@@ -21,12 +22,17 @@ type pageGroup struct {
 	common  unique.Handle[commonFields]
 }
 
-// appendVersionPage skips the rows with rare fields.
+// fitsPage reports whether the row has no rare field but rowsChangedAt, which most chunks of a compacted dataset have.
+func (r *versionRow) fitsPage() bool {
+	return r.rare == nil || *r.rare == rareFields{rowsChangedAt: r.rare.rowsChangedAt}
+}
+
+// appendVersionPage skips the rows that fitsPage refuses.
 func appendVersionPage(page []byte, rows []versionRow) []byte {
 	groups, previous := make([]pageGroup, 0, 8), &versionRow{}
 	for index := range rows {
 		row := &rows[index]
-		if row.rare != nil {
+		if !row.fitsPage() {
 			continue
 		}
 		group, newTableNames := pageGroup{row.dataset, row.common}, ""
@@ -48,6 +54,9 @@ func appendVersionPage(page []byte, rows []versionRow) []byte {
 		if newTableNames != "" {
 			checkBits |= tableNamesBit
 		}
+		if row.rare != nil {
+			checkBits |= rowsChangedBit
+		}
 		// The exclusive or of two close numbers is small.
 		page = varints.Append(page, row.id^previous.id, uint64(row.start^previous.end), uint64(row.end-row.start), uint64(row.size),
 			row.visibleFrom^previous.visibleFrom, row.stamp.number^row.visibleFrom, row.stamp.change^previous.stamp.change,
@@ -55,6 +64,9 @@ func appendVersionPage(page []byte, rows []versionRow) []byte {
 		page, previous = append(append(append(page, row.packed...), row.sha256[:]...), row.root[:]...), row
 		if newTableNames != "" {
 			page = append(varints.Append(page, uint64(len(newTableNames))), newTableNames...)
+		}
+		if row.rare != nil {
+			page = varints.Append(page, row.rare.rowsChangedAt^row.visibleFrom)
 		}
 	}
 	return page
@@ -90,6 +102,9 @@ func (c *Catalog) decodeVersionPage(page []byte) ([]Version, error) {
 			common.tableNames = string(reader.ReadBytes(reader.ReadUint()))
 			row.common = unique.Make(common)
 			groups[groupIndex].common = row.common
+		}
+		if checkBits&rowsChangedBit != 0 {
+			Version{row}.setRare(rareFields{rowsChangedAt: reader.ReadUint() ^ row.visibleFrom})
 		}
 		if _, urlSuffix := (Version{row}).splitPacked(); row.phase > Expired || int(row.urlHashIndex) > len(urlSuffix)+1 {
 			return nil, fmt.Errorf("version %d has phase %d, and its hash at index %d of a URL suffix of %d bytes", row.id, row.phase, row.urlHashIndex, len(urlSuffix))

@@ -57,6 +57,8 @@ type rareFields struct {
 	// details is replaced rather than modified.
 	details    *pb.VersionDetails
 	replacedAt uint64
+	// rowsChangedAt is that of pb.CatalogVersion.
+	rowsChangedAt uint64
 }
 
 // LoadCacheLines reads from each cache line of the row. The caller must keep the meaningless result alive.

@@ -61,6 +61,9 @@ func (e *routingEntry) writeChunk(chunk *pb.RoutingChunk) *pb.RoutingChunk {
 		Version: v.ID(), Dataset: v.Dataset().Name(), Start: v.Start(), End: v.End(), Size: v.Size(),
 		Replicas: e.replicas, VisibleFrom: v.VisibleFrom(), ReplacedAt: e.replacedAt, Sha256: v.SHA256Bytes(), Format: e.format,
 	}
+	if changedAt := v.RowsChangedAt(); changedAt != v.VisibleFrom() {
+		chunk.RowsChangedAt = changedAt
+	}
 	if v.IsPart() {
 		chunk.Parent, chunk.Offset = v.ParentID(), v.Offset()
 	}

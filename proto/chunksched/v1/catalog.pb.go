@@ -2960,7 +2960,9 @@ type CatalogVersion struct {
 	// If it is a ZIP file, its AcceptSchema also awaits a comparison of its tables' sizes with those that they replace.
 	NeedsTableCheck bool `protobuf:"varint,172,opt,name=needs_table_check,json=needsTableCheck,proto3" json:"needs_table_check,omitempty"`
 	// Empty if unknown; see ChunkSpec.
-	Tables        []*TableSummary `protobuf:"bytes,173,rep,name=tables,proto3" json:"tables,omitempty"`
+	Tables []*TableSummary `protobuf:"bytes,173,rep,name=tables,proto3" json:"tables,omitempty"`
+	// Of the result of a compaction: the snapshot in which its rows last changed. Zero means visible_from.
+	RowsChangedAt uint64 `protobuf:"varint,174,opt,name=rows_changed_at,json=rowsChangedAt,proto3" json:"rows_changed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3147,6 +3149,13 @@ func (x *CatalogVersion) GetTables() []*TableSummary {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *CatalogVersion) GetRowsChangedAt() uint64 {
+	if x != nil {
+		return x.RowsChangedAt
+	}
+	return 0
 }
 
 // VersionDetails has the fields that no settled version needs.
@@ -4327,7 +4336,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	" \x01(\x03H\x01R\n" +
 	"writtenEnd\x88\x01\x01B\x19\n" +
 	"\x17_frozen_hash_generationB\x0e\n" +
-	"\f_written_end\"\x9b\x06\n" +
+	"\f_written_end\"\xc4\x06\n" +
 	"\x0eCatalogVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\x04R\adataset\x12\x14\n" +
@@ -4354,7 +4363,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"schemaHash\x12-\n" +
 	"\x12needs_schema_check\x18\xab\x01 \x01(\bR\x10needsSchemaCheck\x12+\n" +
 	"\x11needs_table_check\x18\xac\x01 \x01(\bR\x0fneedsTableCheck\x124\n" +
-	"\x06tables\x18\xad\x01 \x03(\v2\x1b.chunksched.v1.TableSummaryR\x06tablesJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xb9\x02\n" +
+	"\x06tables\x18\xad\x01 \x03(\v2\x1b.chunksched.v1.TableSummaryR\x06tables\x12'\n" +
+	"\x0frows_changed_at\x18\xae\x01 \x01(\x04R\rrowsChangedAtJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xb9\x02\n" +
 	"\x0eVersionDetails\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12<\n" +

@@ -3769,8 +3769,10 @@ type ChunkColumns struct {
 	Replicas []uint32 `protobuf:"varint,9,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// For each chunk, its SHA-256 and then its root, or zeros: 64 bytes. This and
 	// formats are empty from a scheduler of feature level 0.
-	Digests       []byte        `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"`
-	Formats       []ChunkFormat `protobuf:"varint,11,rep,packed,name=formats,proto3,enum=chunksched.v1.ChunkFormat" json:"formats,omitempty"`
+	Digests []byte        `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"`
+	Formats []ChunkFormat `protobuf:"varint,11,rep,packed,name=formats,proto3,enum=chunksched.v1.ChunkFormat" json:"formats,omitempty"`
+	// visible_from minus rows_changed_at, or zero if that is zero. Trailing zeros are omitted.
+	RowsAges      []uint64 `protobuf:"varint,12,rep,packed,name=rows_ages,json=rowsAges,proto3" json:"rows_ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3878,6 +3880,13 @@ func (x *ChunkColumns) GetDigests() []byte {
 func (x *ChunkColumns) GetFormats() []ChunkFormat {
 	if x != nil {
 		return x.Formats
+	}
+	return nil
+}
+
+func (x *ChunkColumns) GetRowsAges() []uint64 {
+	if x != nil {
+		return x.RowsAges
 	}
 	return nil
 }
@@ -4013,8 +4022,10 @@ type RoutingChunk struct {
 	Format ChunkFormat `protobuf:"varint,11,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
 	// Set for a part: the version whose bytes from `offset` on it holds. A version's parts have
 	// ascending IDs, and it is read from them while their replaced_at equals its own.
-	Parent        uint64 `protobuf:"varint,12,opt,name=parent,proto3" json:"parent,omitempty"`
-	Offset        int64  `protobuf:"varint,13,opt,name=offset,proto3" json:"offset,omitempty"`
+	Parent uint64 `protobuf:"varint,12,opt,name=parent,proto3" json:"parent,omitempty"`
+	Offset int64  `protobuf:"varint,13,opt,name=offset,proto3" json:"offset,omitempty"`
+	// See CatalogVersion. No checksum covers it.
+	RowsChangedAt uint64 `protobuf:"varint,14,opt,name=rows_changed_at,json=rowsChangedAt,proto3" json:"rows_changed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4136,6 +4147,13 @@ func (x *RoutingChunk) GetParent() uint64 {
 func (x *RoutingChunk) GetOffset() int64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *RoutingChunk) GetRowsChangedAt() uint64 {
+	if x != nil {
+		return x.RowsChangedAt
 	}
 	return 0
 }
@@ -5590,7 +5608,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x12_extended_checksumJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"E\n" +
 	"\rReplicaUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
-	"\breplicas\x18\x02 \x03(\rR\breplicas\"\xa0\x03\n" +
+	"\breplicas\x18\x02 \x03(\rR\breplicas\"\xbd\x03\n" +
 	"\fChunkColumns\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12/\n" +
 	"\x13version_differences\x18\x02 \x03(\x12R\x12versionDifferences\x12\x12\n" +
@@ -5604,7 +5622,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\breplicas\x18\t \x03(\rR\breplicas\x12\x18\n" +
 	"\adigests\x18\n" +
 	" \x01(\fR\adigests\x124\n" +
-	"\aformats\x18\v \x03(\x0e2\x1a.chunksched.v1.ChunkFormatR\aformats\"\xa8\x02\n" +
+	"\aformats\x18\v \x03(\x0e2\x1a.chunksched.v1.ChunkFormatR\aformats\x12\x1b\n" +
+	"\trows_ages\x18\f \x03(\x04R\browsAges\"\xa8\x02\n" +
 	"\rRoutingWorker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -5614,7 +5633,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x04site\x18\x06 \x01(\tR\x04site\x12 \n" +
 	"\vquarantined\x18\a \x01(\bR\vquarantined\x12#\n" +
 	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\x12-\n" +
-	"\x06relays\x18\xd2\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\"\xee\x02\n" +
+	"\x06relays\x18\xd2\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\"\x96\x03\n" +
 	"\fRoutingChunk\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x14\n" +
@@ -5630,7 +5649,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\fR\x04root\x122\n" +
 	"\x06format\x18\v \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x16\n" +
 	"\x06parent\x18\f \x01(\x04R\x06parent\x12\x16\n" +
-	"\x06offset\x18\r \x01(\x03R\x06offset\"\xa8\x02\n" +
+	"\x06offset\x18\r \x01(\x03R\x06offset\x12&\n" +
+	"\x0frows_changed_at\x18\x0e \x01(\x04R\rrowsChangedAt\"\xa8\x02\n" +
 	"\vReportBatch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.chunksched.v1.BatchIDR\x02id\x125\n" +
 	"\aworkers\x18\x02 \x03(\v2\x1b.chunksched.v1.WorkerReportR\aworkers\x128\n" +
