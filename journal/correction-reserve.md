@@ -32,8 +32,16 @@ A fixed 1% of each disk, the prototype, had 3.8 s and 4,837 chunks in the first 
 
 **Last copies cannot simply come first.** With 19,000 chunks at two replicas, each further crash makes 290 last copies. They took the whole reserve within the hour, for a gain of seven minutes, once. They now leave the rate's part, 0.05% of the capacity, as long as some worker has room for them elsewhere. A chunk without any reachable copy takes everything.
 
+## The reserve no longer shrinks
+
+On real processes, four full workers of 13 MB served five and seven corrections in two runs, and then none. There were two leaks.
+
+- **A correction frees its space on other disks than it took it from,** and repairs took whatever exceeded one disk's share. Now a disk keeps up to four times its share while the fleet's sum is short. Without a limit, a few joiners would hold the whole reserve, where neither parts nor edits can use it.
+- **The correction of a chunk below its floor takes three copies and frees two.** It now starts only if one retention's corrections still fit afterwards, on enough operators. Otherwise it waits for capacity, like any growth.
+
+Two ways to publish that correction anyway were not built, because each breaks a promise that the state checks: to publish it with two copies (P3), or to retire a replica of another chunk that has only its floor.
+
 ## What remains
 
-- **The reserve shrinks while the fleet stays overfull.** The correction of a chunk below its floor takes three copies and frees two, and repairs take whatever exceeds one disk's share. On real processes, four full workers of 13 MB served five and seven corrections in two runs, and then none. Only the retirement of another chunk's replica could restore the reserve.
 - Appends grow the data, so they wait on a full fleet: 2,257 s in the first column, as before.
 - `small-full-fleet.yaml` has 2 to 4% of free space after its bursts, about 1 MB on each worker, and a chunk of 4 MB waits for deletions. Starting it at once, and taking each slot as it is freed, changed the p99 of seeds 1, 3, 4 and 5 from 4.6, 10.7, 3.5 and 4.5 s to 4.6, 5.7, 3.5 and 4.5 s, and the worst case from 21 s to 13 s. Before the reserve, seeds 1 and 3 had 4.8 and 6.4 s. On real processes, one run of seed 1 had a p99 of 4.8 s and a worst case of 19 s, at a load average of 70 to 200. Seeds 2 and 6 have, in `sim`, a p99 of 44 to 76 s, before and after.

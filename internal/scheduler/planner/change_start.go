@@ -169,6 +169,10 @@ func (t *changeTracker) findStartBlocker(current *changeTask) string {
 	if t.starved != nil && t.starved.outranks(current) && t.areSpaceClaimsActive() {
 		return fmt.Sprintf("waiting for disk space, which change %d gets first", t.starved.change.ID())
 	}
+	if t.wouldDepleteReserve(change) {
+		t.releaseClaim(current)
+		return noCapacityPrefix + "it replaces a chunk below its floor, and the free space is reserved for other corrections"
+	}
 	largest, collectsSpace := findLargestAddition(change), current.canUseReserve && t.areSpaceClaimsActive()
 	hasSpace := func(candidate *fleet.Node) bool {
 		if collectsSpace {

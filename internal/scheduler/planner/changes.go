@@ -116,8 +116,8 @@ type changeTracker struct {
 	// correctionLoad sums the bytes that small corrections transfer, and correctedBytes the space that they take.
 	correctionLoad, correctedBytes decayingSum
 	reserve                        diskReserve
-	// reserveSurplus caches getReserveSurplus for the current step, or is nil.
-	reserveSurplus *int64
+	// reserveBalance caches getReserveBalance for the current step, or is nil.
+	reserveBalance *reserveBalance
 	// spareCredit is the bytes that corrections may spend on spares.
 	spareCredit float64
 }
@@ -350,7 +350,6 @@ func (t *changeTracker) countReadiness(task *task) {
 // publishChanges decides each ready change, and publishes it once that decision is archived.
 // One that has lost a replica in between is published when it is ready again.
 func (t *changeTracker) publishChanges() {
-	defer t.queues.sortDemands()
 	var deferred []*changeTask
 	for t.publishable.Len() > 0 && !t.Step.IsFull() && !t.Step.WithholdsPublications {
 		_, current, _ := t.publishable.PopMin()

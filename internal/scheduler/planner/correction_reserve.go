@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -23,6 +24,9 @@ const (
 	maxGrowthShare = 1.0 / 16
 	// A disk for at least minChunksForSlot chunks reserves one, even if there has been no recent correction.
 	minChunksForSlot = 100
+	// Corrections take space on some disks and free it on others. So while the reserve is incomplete, a disk
+	// keeps up to maxReserveFactor times its share.
+	maxReserveFactor = 4
 )
 
 // decayingSum is an exponentially decayed sum as of updatedAt.
@@ -41,25 +45,44 @@ func (d *decayingSum) decayTo(now time.Duration, windowSeconds float64) float64 
 type diskReserve struct {
 	capacityShare float64
 	chunkSize     int64
+	// coversOtherDisks applies maxReserveFactor.
+	coversOtherDisks bool
 }
+
+// reserveBalance counts the whole chunks of the reserve, in bytes.
+type reserveBalance struct{ freeBytes, targetBytes int64 }
 
 func (r diskReserve) getBytes(candidate *fleet.Node) int64 {
 	capacity := candidate.Entry.Capacity
 	byteCount := int64(r.capacityShare * float64(capacity))
 	if capacity >= minChunksForSlot*r.chunkSize {
-		return max(byteCount, r.chunkSize)
+		byteCount = max(byteCount, r.chunkSize)
+	}
+	if r.coversOtherDisks {
+		return maxReserveFactor * byteCount
 	}
 	return byteCount
 }
 
+func (r diskReserve) coverOtherDisks() diskReserve {
+	r.coversOtherDisks = true
+	return r
+}
+
+func (r diskReserve) roundToChunks(byteCount int64) int64 {
+	return max(byteCount-byteCount%max(r.chunkSize, 1), 0)
+}
+
 // updateReserve precedes the starts and the downloads of a step.
 func (t *changeTracker) updateReserve() {
-	t.reserve, t.reserveSurplus = diskReserve{}, nil
+	t.reserve, t.reserveBalance = diskReserve{}, nil
 	if !t.State.IsRestoring() {
 		// The limit is what every other change leaves free. The retired copies of corrections are in addition to it.
 		byteCount := min(t.correctedBytes.decayTo(t.Now, t.State.Retention().Seconds()),
 			float64(t.fleet.GetHeadroom(false)))
-		t.reserve = diskReserve{byteCount / float64(max(t.fleet.Capacity, 1)), int64(t.fleet.Model.MeanSize)}
+		t.reserve = diskReserve{
+			capacityShare: byteCount / float64(max(t.fleet.Capacity, 1)), chunkSize: int64(t.fleet.Model.MeanSize),
+		}
 	}
 }
 
@@ -110,29 +133,82 @@ func (t *changeTracker) getHeadroom(change placement.Change) int64 {
 // to a published change, whose space is already committed.
 func (t *changeTracker) getDiskReserve(task *task, reason pb.Reason) diskReserve {
 	isExempt := task.change != nil && task.change.canUseReserve || task.version.IsPart() || task.version.HasParts()
-	if isExempt || reason == priority.Unavailable || reason == priority.LastCopy && *t.getReserveSurplus() >= 0 {
+	if isExempt || reason == priority.Unavailable {
 		return diskReserve{}
+	}
+	switch balance := t.getReserveBalance(); {
+	case reason == priority.LastCopy && balance.freeBytes >= t.getCorrectionBytes():
+		return diskReserve{}
+	case balance.targetBytes > 0 && balance.freeBytes <= balance.targetBytes:
+		return t.reserve.coverOtherDisks()
 	}
 	return t.reserve
 }
 
-// getReserveSurplus returns the free whole chunks of the reserve, in bytes, beyond the corrections of one retention.
-// It scans the fleet at most once in a step.
-func (t *changeTracker) getReserveSurplus() *int64 {
-	if t.reserveSurplus == nil {
-		surplus, chunkSize := -int64(t.reserve.capacityShare*float64(t.fleet.Capacity)), max(t.reserve.chunkSize, 1)
+// getCorrectionBytes returns the part of the reserve that the corrections of one retention need.
+func (t *changeTracker) getCorrectionBytes() int64 {
+	return int64(t.reserve.capacityShare * float64(t.fleet.Capacity))
+}
+
+// getReserveBalance scans the fleet at most once in a step.
+func (t *changeTracker) getReserveBalance() *reserveBalance {
+	if t.reserveBalance == nil {
+		balance, limit := new(reserveBalance), t.reserve.coverOtherDisks()
 		t.fleet.Usable.Scan(func(item fleet.IndexItem) bool {
-			surplus += min(item.Node.Entry.FreeBytes, t.reserve.getBytes(item.Node)) / chunkSize * chunkSize
+			balance.freeBytes += limit.roundToChunks(min(item.Node.Entry.FreeBytes, limit.getBytes(item.Node)))
+			balance.targetBytes += limit.roundToChunks(t.reserve.getBytes(item.Node))
 			return true
 		})
-		t.reserveSurplus = &surplus
+		t.reserveBalance = balance
 	}
-	return t.reserveSurplus
+	return t.reserveBalance
 }
 
 // recordReserveUse follows the assignment of a download of size bytes.
 func (t *changeTracker) recordReserveUse(destination *fleet.Node, size int64) {
-	if t.reserveSurplus != nil && destination.GetFreeBytes() < t.reserve.getBytes(destination) {
-		*t.reserveSurplus -= size
+	if t.reserveBalance != nil && destination.GetFreeBytes() < t.reserve.coverOtherDisks().getBytes(destination) {
+		t.reserveBalance.freeBytes -= size
 	}
+}
+
+// wouldDepleteReserve reports whether the correction replaces a chunk below its floor, and so frees fewer copies
+// than it takes, while the fleet cannot spare the difference. The corrections of one retention must still fit
+// afterwards, and each operator that it takes a last free chunk from must have a substitute.
+func (t *changeTracker) wouldDepleteReserve(change placement.Change) bool {
+	if !t.byChange[change].canUseReserve || t.reserve.chunkSize == 0 {
+		return false
+	}
+	var missingBytes int64
+	var scarcest placement.Version
+	floor, missingCount := change.Dataset().Replicas(), 0
+	for _, version := range change.Removes() {
+		count := max(floor-CountServingReplicas(version), 0)
+		missingBytes += int64(count) * version.Size()
+		if count > missingCount {
+			missingCount, scarcest = count, version
+		}
+	}
+	if missingCount == 0 {
+		return false
+	}
+	// The holders' operators regain their space. Of the others, those with one free chunk may lose it.
+	holders := slices.DeleteFunc(listHolders(scarcest), func(worker placement.Worker) bool { return !worker.IsEligible() })
+	holderOperators, otherBytes := listOperators(holders), map[string]int64{}
+	spareBytes := -t.reservedBytes - t.getCorrectionBytes() - missingBytes
+	spaciousCount, isSufficient := 0, false
+	t.fleet.Usable.Reverse(func(item fleet.IndexItem) bool {
+		t.VisitsLeft--
+		operator := item.Node.Worker.Operator()
+		space := t.reserve.roundToChunks(item.Node.Entry.Capacity - item.Node.Entry.ActiveBytes)
+		spareBytes += space
+		if before := otherBytes[operator]; space > 0 && !slices.Contains(holderOperators, operator) {
+			if otherBytes[operator] += space; before <= t.reserve.chunkSize && before+space > t.reserve.chunkSize {
+				spaciousCount++
+			}
+		}
+		isSufficient = spareBytes >= 0 && max(spaciousCount, len(otherBytes)-floor) >= missingCount
+		return !isSufficient
+	})
+	// A fleet that has no reserve to lose, or too few operators, is judged by the other rules.
+	return !isSufficient && t.getReserveBalance().targetBytes > 0 && len(otherBytes)+len(holderOperators) >= floor
 }

@@ -3,8 +3,6 @@ package planner
 import (
 	"cmp"
 	"math"
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -32,10 +30,7 @@ type demandQueues struct {
 // demandQueue holds the versions that wait for a destination: the most read first,
 // because the most queries depend on them, then the oldest.
 type demandQueue struct {
-	// demands extends to the end of array's capacity. The elements before it are free.
-	demands, array []demand
-	// The last insertedCount demands are out of order until the step's reviews end.
-	insertedCount int
+	demandList
 	// counts holds the number of demands of each dataset that has any.
 	counts map[placement.Dataset]int
 	// resumeIndex is where the next step continues behind the blocked demands, because
@@ -61,48 +56,8 @@ func compareDemands(a, b demand) int {
 	return cmp.Or(cmp.Compare(b.readRate, a.readRate), cmp.Compare(a.batch, b.batch), cmp.Compare(a.rank, b.rank))
 }
 
-// mergeInserted moves each demand at most once, toward the nearer end. Few move in most steps: the newest
-// batch is the last, and a hot version or one that returns from a backoff is near the front.
-func (q *demandQueue) mergeInserted() {
-	end, freeCount := len(q.demands)-q.insertedCount, cap(q.array)-cap(q.demands)
-	inserted := slices.Clone(q.demands[end:])
-	slices.SortStableFunc(inserted, compareDemands)
-	findIndex := func(sorted []demand, added demand) int {
-		return sort.Search(len(sorted), func(i int) bool { return compareDemands(sorted[i], added) > 0 })
-	}
-	frontCount := sort.Search(min(len(inserted), freeCount), func(i int) bool {
-		return findIndex(q.demands[:end], inserted[i]) >= end/2
-	})
-	clear(q.demands[len(q.demands)-frontCount:])
-	q.demands, end = q.array[freeCount-frontCount:][:len(q.demands)], end+frontCount
-	start := frontCount
-	for precedingCount, added := range inserted[:frontCount] {
-		index, shift := start+findIndex(q.demands[start:end], added), frontCount-precedingCount
-		copy(q.demands[start-shift:], q.demands[start:index])
-		q.demands[index-shift], start = added, index
-	}
-	for precedingCount, added := range slices.Backward(inserted[frontCount:]) {
-		index := findIndex(q.demands[:end], added)
-		copy(q.demands[index+precedingCount+1:], q.demands[index:end])
-		q.demands[index+precedingCount], end = added, index
-	}
-	q.insertedCount = 0
-}
-
-func (q *demandQueues) sortDemands() {
-	for _, reason := range priority.ServingOrder {
-		q.byReason[reason].mergeInserted()
-	}
-}
-
 func (q *demandQueue) insert(added demand) {
-	if count := len(q.demands); count == cap(q.demands) {
-		const minMargin = 8
-		margin := count/4 + minMargin
-		q.array = make([]demand, count+2*margin)
-		q.demands = append(q.array[margin:margin], q.demands...)
-	}
-	q.demands, q.insertedCount = append(q.demands, added), q.insertedCount+1
+	q.insertSorted(added)
 	if q.counts == nil {
 		q.counts = map[placement.Dataset]int{}
 	}

@@ -18,10 +18,33 @@ func TestMergedQueueEqualsAStableSort(t *testing.T) {
 			queue.insert(added)
 			expected = append(expected, added)
 		}
-		queue.mergeInserted()
 		slices.SortStableFunc(expected, compareDemands)
-		require.True(t, slices.Equal(expected, queue.demands))
+		var actual []demand
+		for entry := range queue.listDemands() {
+			actual = append(actual, *entry)
+		}
+		require.True(t, slices.Equal(expected, actual))
+		require.Equal(t, len(expected), queue.length)
 		servedCount := min(random.IntN(25), len(expected))
-		expected, queue.demands = expected[servedCount:], queue.demands[servedCount:]
+		prefix := queue.extendPrefix(nil, servedCount+random.IntN(2*maxDemandBlockLength))
+		queue.restorePrefix(prefix, servedCount)
+		expected = expected[servedCount:]
+	}
+	require.Greater(t, len(expected), 2*maxDemandBlockLength)
+}
+
+// BenchmarkDemandQueueStep inserts and serves the demands of one step of a mass repair.
+func BenchmarkDemandQueueStep(b *testing.B) {
+	const queuedCount = 5_000_000
+	random := rand.New(rand.NewPCG(1, 0))
+	var queue demandQueue
+	for index := range uint64(queuedCount) {
+		queue.insert(demand{rank: index})
+	}
+	for b.Loop() {
+		for range maxReviewsPerStep {
+			queue.insert(demand{rank: random.Uint64N(queuedCount)})
+		}
+		queue.restorePrefix(queue.extendPrefix(nil, maxReviewsPerStep), maxReviewsPerStep)
 	}
 }

@@ -78,7 +78,7 @@ func (d *dispatcher) isSpaceReserved(version placement.Version) bool {
 
 // canServeQueue lets emergencies leave an eighth of the step to the small changes that wait.
 func (d *dispatcher) canServeQueue(reason pb.Reason) bool {
-	if priority.IsEmergency(reason) && len(d.queues.byReason[priority.SmallChange].demands) > 0 {
+	if priority.IsEmergency(reason) && d.queues.byReason[priority.SmallChange].length > 0 {
 		return d.VisitsLeft > maxVisitsPerStep/8 && d.Step.HasMargin(planning.EmergencyMargin)
 	}
 	return d.CanContinue()
@@ -90,15 +90,17 @@ func (d *dispatcher) serveQueue(reason pb.Reason) {
 	byDataset := map[placement.Dataset]blockedWork{}
 	// The demands that stay are collected at the start of the queue.
 	index, keptCount, blockedDatasetCount, resumeIndex := 0, 0, 0, queue.resumeIndex
-	for index < len(queue.demands) && d.canServeQueue(reason) {
-		entry, visitsBefore := queue.demands[index], d.VisitsLeft
+	var demands []demand
+	for index < queue.length && d.canServeQueue(reason) {
+		demands = queue.extendPrefix(demands, index+1)
+		entry, visitsBefore := demands[index], d.VisitsLeft
 		isQueueBlocked := blockedDatasetCount == len(queue.counts) || total.exceedsLimit(maxBlockedDatasets)
 		if isQueueBlocked && resumed.exceedsLimit(1) {
 			break
 		}
 		isBehindBlocked := isQueueBlocked || byDataset[entry.dataset].exceedsLimit(1)
 		if isBehindBlocked && (index < resumeIndex || resumed.exceedsLimit(1)) {
-			queue.demands[keptCount] = entry
+			demands[keptCount] = entry
 			index, keptCount = index+1, keptCount+1
 			continue
 		}
@@ -107,13 +109,13 @@ func (d *dispatcher) serveQueue(reason pb.Reason) {
 			index++
 			continue
 		}
-		switch d.serveDemand(entry.task, reason, d.getFreeSeconds(reason, len(queue.demands)-index+keptCount)) {
+		switch d.serveDemand(entry.task, reason, d.getFreeSeconds(reason, queue.length-index+keptCount)) {
 		case demandEnded:
 			entry.task.queuedAs = priority.None
 			queue.countRemoval(entry)
 		case demandBlocked:
 			d.largestBlockedSize = max(d.largestBlockedSize, d.fleet.GetCharge(entry.task.version))
-			queue.demands[keptCount] = entry
+			demands[keptCount] = entry
 			keptCount++
 			visitCount := visitsBefore - d.VisitsLeft
 			if isBehindBlocked {
@@ -125,7 +127,8 @@ func (d *dispatcher) serveQueue(reason pb.Reason) {
 				blockedDatasetCount++
 			}
 		case demandContinues:
-			d.queues.interleaveDemand(queue.demands[index:])
+			demands = queue.extendPrefix(demands, index+maxInterleavingWindow)
+			d.queues.interleaveDemand(demands[index:])
 			continue
 		}
 		index++
@@ -134,9 +137,8 @@ func (d *dispatcher) serveQueue(reason pb.Reason) {
 		queue.resumeIndex = 0
 	}
 	index -= keptCount
-	copy(queue.demands[index:], queue.demands[:keptCount])
-	clear(queue.demands[:index])
-	queue.demands = queue.demands[index:]
+	copy(demands[index:], demands[:keptCount])
+	queue.restorePrefix(demands, index)
 }
 
 // getFreeSeconds returns request.freeSeconds: the least time that the fleet needs for

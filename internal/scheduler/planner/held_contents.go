@@ -12,9 +12,10 @@ import (
 func (d *dispatcher) serveHeldContents() {
 	d.servePublishedJoins()
 	for _, reason := range changeReasons {
-		queue := &d.queues.byReason[reason]
-		for index := 0; index < len(queue.demands) && d.CanContinue(); index++ {
-			entry := &queue.demands[index]
+		for entry := range d.queues.byReason[reason].listDemands() {
+			if !d.CanContinue() {
+				return
+			}
 			if d.Now < entry.holderCheckAt || entry.task.queuedAs != reason {
 				continue
 			}

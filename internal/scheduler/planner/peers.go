@@ -77,7 +77,7 @@ func (q *demandQueues) arePeersSaturated(reason pb.Reason) bool {
 
 // getBacklogBytes estimates the size of the queued and assigned copies of one reason.
 func (q *demandQueues) getBacklogBytes(reason pb.Reason) float64 {
-	return float64(len(q.byReason[reason].demands))*q.fleet.Model.MeanSize + float64(q.fleet.CopyBytes[reason])
+	return float64(q.byReason[reason].length)*q.fleet.Model.MeanSize + float64(q.fleet.CopyBytes[reason])
 }
 
 // getRepairBytes estimates the size of all known repairs.

@@ -377,7 +377,6 @@ func (v *reviewer) prefersDownload(version placement.Version, c *replicaSummary,
 }
 
 func (v *reviewer) reviewVersions() {
-	defer v.queues.sortDemands()
 	for task := range v.tasks.timers.PopDue(v.Now) {
 		if v.tasks.byVersion[task.version] == task {
 			v.tasks.markDirty(task)

@@ -64,9 +64,14 @@ func (t *taskTable) isSplittable(task *task) bool {
 
 // updateSplitBudget scans the fleet only if a version could be split.
 func (s *splitter) updateSplitBudget() {
-	b, demands := &s.splitBudget, s.queues.byReason[priority.SmallChange].demands
+	b, demands := &s.splitBudget, s.queues.byReason[priority.SmallChange].listDemands()
 	*b = splitBudget{previousCharge: b.plannedCharge}
-	hasCandidate := len(s.lateTasks) > 0 || slices.ContainsFunc(demands, func(entry demand) bool { return s.tasks.isSplittable(entry.task) })
+	hasCandidate := len(s.lateTasks) > 0
+	for entry := range demands {
+		if hasCandidate = hasCandidate || s.tasks.isSplittable(entry.task); hasCandidate {
+			break
+		}
+	}
 	if !hasCandidate || s.fleet.IsOriginFailing() {
 		return
 	}
@@ -82,7 +87,7 @@ func (s *splitter) updateSplitBudget() {
 		b.isIncomplete = b.isIncomplete || !item.Node.IsHeard
 		return true
 	})
-	for _, entry := range demands {
+	for entry := range demands {
 		share := 1.0
 		if entry.task.change != nil && !entry.task.version.IsPart() {
 			share = entry.task.change.transferShare
