@@ -151,9 +151,11 @@ type Hello struct {
 	// Workers only: the highest one of a Heartbeat.
 	ArchiveProof *ArchiveProof `protobuf:"bytes,171,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
 	// Workers only, with archive_proof: the names that the worker knows to be revoked, unless they exceed a report's limit for a list.
-	RevokedNodes  []string `protobuf:"bytes,172,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevokedNodes []string `protobuf:"bytes,172,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
+	// The last one that a scheduler has sent: generation.Position.Encode. It is opaque to the node.
+	SignedPosition []byte `protobuf:"bytes,700,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -249,6 +251,90 @@ func (x *Hello) GetRevokedNodes() []string {
 	return nil
 }
 
+func (x *Hello) GetSignedPosition() []byte {
+	if x != nil {
+		return x.SignedPosition
+	}
+	return nil
+}
+
+// Position is a generation.Position that a scheduler has authenticated.
+type Position struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LineageId     uint64                 `protobuf:"fixed64,1,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	SealId        uint64                 `protobuf:"fixed64,2,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Position) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
+	}
+	return 0
+}
+
+func (x *Position) GetSealId() uint64 {
+	if x != nil {
+		return x.SealId
+	}
+	return 0
+}
+
+func (x *Position) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Position) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *Position) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // ArchiveProof shows how far the archive has been. Only a scheduler can create one, so a single worker can reveal a lost history.
 type ArchiveProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +355,7 @@ type ArchiveProof struct {
 
 func (x *ArchiveProof) Reset() {
 	*x = ArchiveProof{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	mi := &file_chunksched_v1_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +367,7 @@ func (x *ArchiveProof) String() string {
 func (*ArchiveProof) ProtoMessage() {}
 
 func (x *ArchiveProof) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	mi := &file_chunksched_v1_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +380,7 @@ func (x *ArchiveProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveProof.ProtoReflect.Descriptor instead.
 func (*ArchiveProof) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{1}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ArchiveProof) GetEpochStart() uint64 {
@@ -353,7 +439,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	mi := &file_chunksched_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +451,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	mi := &file_chunksched_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +464,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotOffer) GetNumber() uint64 {
@@ -416,14 +502,20 @@ type Welcome struct {
 	// Gateways only, within the retention of a recovery: workers whose copies the snapshot may not list.
 	AbsentWorkers []*WorkerContact `protobuf:"bytes,20,rep,name=absent_workers,json=absentWorkers,proto3" json:"absent_workers,omitempty"`
 	// Gateways only: the snapshots whose changes an accepted loss has discarded.
-	LostNumbers   []*NumberRange `protobuf:"bytes,21,rep,name=lost_numbers,json=lostNumbers,proto3" json:"lost_numbers,omitempty"`
+	LostNumbers []*NumberRange `protobuf:"bytes,21,rep,name=lost_numbers,json=lostNumbers,proto3" json:"lost_numbers,omitempty"`
+	// If set, it replaces that of the Hello.
+	SignedPosition []byte `protobuf:"bytes,700,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
+	// The epoch and its first snapshot number, which are zero before the first recovery. A recovery ends every stream.
+	// Schedulers of v0.5.0 send neither.
+	Epoch         *uint64 `protobuf:"varint,701,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	EpochStart    uint64  `protobuf:"varint,702,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[3]
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +527,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[3]
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +540,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Welcome) GetProtocolVersion() uint32 {
@@ -500,6 +592,27 @@ func (x *Welcome) GetLostNumbers() []*NumberRange {
 	return nil
 }
 
+func (x *Welcome) GetSignedPosition() []byte {
+	if x != nil {
+		return x.SignedPosition
+	}
+	return nil
+}
+
+func (x *Welcome) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
+	}
+	return 0
+}
+
+func (x *Welcome) GetEpochStart() uint64 {
+	if x != nil {
+		return x.EpochStart
+	}
+	return 0
+}
+
 // NumberRange includes both ends.
 type NumberRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -511,7 +624,7 @@ type NumberRange struct {
 
 func (x *NumberRange) Reset() {
 	*x = NumberRange{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +636,7 @@ func (x *NumberRange) String() string {
 func (*NumberRange) ProtoMessage() {}
 
 func (x *NumberRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +649,7 @@ func (x *NumberRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NumberRange.ProtoReflect.Descriptor instead.
 func (*NumberRange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NumberRange) GetFirst() uint64 {
@@ -564,7 +677,7 @@ type SchedulerAddresses struct {
 
 func (x *SchedulerAddresses) Reset() {
 	*x = SchedulerAddresses{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +689,7 @@ func (x *SchedulerAddresses) String() string {
 func (*SchedulerAddresses) ProtoMessage() {}
 
 func (x *SchedulerAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +702,7 @@ func (x *SchedulerAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerAddresses.ProtoReflect.Descriptor instead.
 func (*SchedulerAddresses) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SchedulerAddresses) GetAddresses() []string {
@@ -623,14 +736,16 @@ type Heartbeat struct {
 	// Workers only: if set, the length of the extended lease from acknowledged_sequence on. Zero ends it.
 	ExtendedLeaseNanoseconds *int64 `protobuf:"varint,530,opt,name=extended_lease_nanoseconds,json=extendedLeaseNanoseconds,proto3,oneof" json:"extended_lease_nanoseconds,omitempty"`
 	// For gateways, and for workers that have a WorkerRoute. Set if the stream has not had this list.
-	Relays        *RelayList `protobuf:"bytes,210,opt,name=relays,proto3" json:"relays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relays *RelayList `protobuf:"bytes,210,opt,name=relays,proto3" json:"relays,omitempty"`
+	// Workers only: as in Welcome.
+	SignedPosition []byte `protobuf:"bytes,700,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +757,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +770,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Heartbeat) GetNumber() uint64 {
@@ -728,23 +843,27 @@ func (x *Heartbeat) GetRelays() *RelayList {
 	return nil
 }
 
+func (x *Heartbeat) GetSignedPosition() []byte {
+	if x != nil {
+		return x.SignedPosition
+	}
+	return nil
+}
+
 // CatalogPosition identifies a committed catalog record.
 type CatalogPosition struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// A hash of the record, or zero if it is archived.
-	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Those of generation.Position.
-	SealId        uint64 `protobuf:"fixed64,4,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
-	LineageId     uint64 `protobuf:"fixed64,5,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	Digest        uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogPosition) Reset() {
 	*x = CatalogPosition{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +875,7 @@ func (x *CatalogPosition) String() string {
 func (*CatalogPosition) ProtoMessage() {}
 
 func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +888,7 @@ func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
 func (*CatalogPosition) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CatalogPosition) GetEpoch() uint64 {
@@ -793,20 +912,6 @@ func (x *CatalogPosition) GetDigest() uint64 {
 	return 0
 }
 
-func (x *CatalogPosition) GetSealId() uint64 {
-	if x != nil {
-		return x.SealId
-	}
-	return 0
-}
-
-func (x *CatalogPosition) GetLineageId() uint64 {
-	if x != nil {
-		return x.LineageId
-	}
-	return 0
-}
-
 // WitnessReport is a worker's vote for any leader whose catalog contains `position`.
 type WitnessReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -826,7 +931,7 @@ type WitnessReport struct {
 
 func (x *WitnessReport) Reset() {
 	*x = WitnessReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +943,7 @@ func (x *WitnessReport) String() string {
 func (*WitnessReport) ProtoMessage() {}
 
 func (x *WitnessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +956,7 @@ func (x *WitnessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
 func (*WitnessReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WitnessReport) GetPosition() *CatalogPosition {
@@ -909,7 +1014,7 @@ type WorkerMessage struct {
 
 func (x *WorkerMessage) Reset() {
 	*x = WorkerMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1026,7 @@ func (x *WorkerMessage) String() string {
 func (*WorkerMessage) ProtoMessage() {}
 
 func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1039,7 @@ func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerMessage.ProtoReflect.Descriptor instead.
 func (*WorkerMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkerMessage) GetMessage() isWorkerMessage_Message {
@@ -994,7 +1099,7 @@ type WorkerUpdate struct {
 
 func (x *WorkerUpdate) Reset() {
 	*x = WorkerUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1111,7 @@ func (x *WorkerUpdate) String() string {
 func (*WorkerUpdate) ProtoMessage() {}
 
 func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1124,7 @@ func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerUpdate.ProtoReflect.Descriptor instead.
 func (*WorkerUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WorkerUpdate) GetUpdate() isWorkerUpdate_Update {
@@ -1120,7 +1225,7 @@ type Unregistered struct {
 
 func (x *Unregistered) Reset() {
 	*x = Unregistered{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1237,7 @@ func (x *Unregistered) String() string {
 func (*Unregistered) ProtoMessage() {}
 
 func (x *Unregistered) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1250,7 @@ func (x *Unregistered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unregistered.ProtoReflect.Descriptor instead.
 func (*Unregistered) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Unregistered) GetByRecovery() bool {
@@ -1183,7 +1288,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1300,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1313,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Assignment) GetNumber() uint64 {
@@ -1302,7 +1407,7 @@ type AssignmentEntry struct {
 
 func (x *AssignmentEntry) Reset() {
 	*x = AssignmentEntry{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1419,7 @@ func (x *AssignmentEntry) String() string {
 func (*AssignmentEntry) ProtoMessage() {}
 
 func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1432,7 @@ func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentEntry.ProtoReflect.Descriptor instead.
 func (*AssignmentEntry) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AssignmentEntry) GetVersion() uint64 {
@@ -1395,7 +1500,7 @@ type DownloadOrder struct {
 
 func (x *DownloadOrder) Reset() {
 	*x = DownloadOrder{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1512,7 @@ func (x *DownloadOrder) String() string {
 func (*DownloadOrder) ProtoMessage() {}
 
 func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1525,7 @@ func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadOrder.ProtoReflect.Descriptor instead.
 func (*DownloadOrder) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DownloadOrder) GetDataset() string {
@@ -1541,7 +1646,7 @@ type JoinedPart struct {
 
 func (x *JoinedPart) Reset() {
 	*x = JoinedPart{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1658,7 @@ func (x *JoinedPart) String() string {
 func (*JoinedPart) ProtoMessage() {}
 
 func (x *JoinedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1671,7 @@ func (x *JoinedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinedPart.ProtoReflect.Descriptor instead.
 func (*JoinedPart) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinedPart) GetVersion() uint64 {
@@ -1660,14 +1765,16 @@ type WorkerReport struct {
 	// Not set by workers of v0.3.0, which never vote.
 	Witness *WitnessReport `protobuf:"bytes,152,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The addresses of the relays to which the worker has tunnels, the preferred first.
-	Tunnels       []string `protobuf:"bytes,210,rep,name=tunnels,proto3" json:"tunnels,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tunnels []string `protobuf:"bytes,210,rep,name=tunnels,proto3" json:"tunnels,omitempty"`
+	// The one that is on the worker's disk.
+	SignedPosition []byte `protobuf:"bytes,700,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1786,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1799,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WorkerReport) GetName() string {
@@ -1898,6 +2005,13 @@ func (x *WorkerReport) GetTunnels() []string {
 	return nil
 }
 
+func (x *WorkerReport) GetSignedPosition() []byte {
+	if x != nil {
+		return x.SignedPosition
+	}
+	return nil
+}
+
 // WorkerFault is one node's evidence against a worker.
 type WorkerFault struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1911,7 +2025,7 @@ type WorkerFault struct {
 
 func (x *WorkerFault) Reset() {
 	*x = WorkerFault{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2037,7 @@ func (x *WorkerFault) String() string {
 func (*WorkerFault) ProtoMessage() {}
 
 func (x *WorkerFault) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2050,7 @@ func (x *WorkerFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerFault.ProtoReflect.Descriptor instead.
 func (*WorkerFault) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WorkerFault) GetWorker() uint32 {
@@ -1972,7 +2086,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2098,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2111,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -2032,7 +2146,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2158,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2171,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -2098,7 +2212,7 @@ type DownloadProgress struct {
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2224,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2237,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -2179,7 +2293,7 @@ type GetChunkSourcesRequest struct {
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2305,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2318,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -2239,7 +2353,7 @@ type GetChunkSourcesResponse struct {
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2365,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2378,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -2314,7 +2428,7 @@ type ReadCachedObjectRequest struct {
 
 func (x *ReadCachedObjectRequest) Reset() {
 	*x = ReadCachedObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2440,7 @@ func (x *ReadCachedObjectRequest) String() string {
 func (*ReadCachedObjectRequest) ProtoMessage() {}
 
 func (x *ReadCachedObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2453,7 @@ func (x *ReadCachedObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCachedObjectRequest.ProtoReflect.Descriptor instead.
 func (*ReadCachedObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadCachedObjectRequest) GetVersion() uint64 {
@@ -2372,7 +2486,7 @@ type ReadCachedObjectResponse struct {
 
 func (x *ReadCachedObjectResponse) Reset() {
 	*x = ReadCachedObjectResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2498,7 @@ func (x *ReadCachedObjectResponse) String() string {
 func (*ReadCachedObjectResponse) ProtoMessage() {}
 
 func (x *ReadCachedObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2511,7 @@ func (x *ReadCachedObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCachedObjectResponse.ProtoReflect.Descriptor instead.
 func (*ReadCachedObjectResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadCachedObjectResponse) GetData() []byte {
@@ -2419,7 +2533,7 @@ type ObjectPiece struct {
 
 func (x *ObjectPiece) Reset() {
 	*x = ObjectPiece{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2545,7 @@ func (x *ObjectPiece) String() string {
 func (*ObjectPiece) ProtoMessage() {}
 
 func (x *ObjectPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2558,7 @@ func (x *ObjectPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectPiece.ProtoReflect.Descriptor instead.
 func (*ObjectPiece) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ObjectPiece) GetUrl() string {
@@ -2483,7 +2597,7 @@ type CacheObjectPieceResponse struct {
 
 func (x *CacheObjectPieceResponse) Reset() {
 	*x = CacheObjectPieceResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2609,7 @@ func (x *CacheObjectPieceResponse) String() string {
 func (*CacheObjectPieceResponse) ProtoMessage() {}
 
 func (x *CacheObjectPieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2622,7 @@ func (x *CacheObjectPieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheObjectPieceResponse.ProtoReflect.Descriptor instead.
 func (*CacheObjectPieceResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 type FindVersionsRequest struct {
@@ -2525,7 +2639,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2651,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2664,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -2587,7 +2701,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2713,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2726,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -2647,7 +2761,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2773,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2786,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -2702,7 +2816,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2828,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2841,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -2783,14 +2897,16 @@ type GatewayUpdate struct {
 	//	*GatewayUpdate_Fragment
 	//	*GatewayUpdate_Joins
 	//	*GatewayUpdate_RetiredReplicas
-	Update        isGatewayUpdate_Update `protobuf_oneof:"update"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Update isGatewayUpdate_Update `protobuf_oneof:"update"`
+	// As in Welcome. It takes effect before the update, which may be absent.
+	SignedPosition []byte `protobuf:"bytes,700,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2918,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2931,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2897,6 +3013,13 @@ func (x *GatewayUpdate) GetRetiredReplicas() *RetiredReplicaList {
 	return nil
 }
 
+func (x *GatewayUpdate) GetSignedPosition() []byte {
+	if x != nil {
+		return x.SignedPosition
+	}
+	return nil
+}
+
 type isGatewayUpdate_Update interface {
 	isGatewayUpdate_Update()
 }
@@ -2962,7 +3085,7 @@ type RetiredReplicaList struct {
 
 func (x *RetiredReplicaList) Reset() {
 	*x = RetiredReplicaList{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3097,7 @@ func (x *RetiredReplicaList) String() string {
 func (*RetiredReplicaList) ProtoMessage() {}
 
 func (x *RetiredReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3110,7 @@ func (x *RetiredReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredReplicaList.ProtoReflect.Descriptor instead.
 func (*RetiredReplicaList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RetiredReplicaList) GetReplicas() []*RetiredReplica {
@@ -3009,7 +3132,7 @@ type RetiredReplica struct {
 
 func (x *RetiredReplica) Reset() {
 	*x = RetiredReplica{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3144,7 @@ func (x *RetiredReplica) String() string {
 func (*RetiredReplica) ProtoMessage() {}
 
 func (x *RetiredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3157,7 @@ func (x *RetiredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredReplica.ProtoReflect.Descriptor instead.
 func (*RetiredReplica) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RetiredReplica) GetVersion() uint64 {
@@ -3069,7 +3192,7 @@ type JoinList struct {
 
 func (x *JoinList) Reset() {
 	*x = JoinList{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3204,7 @@ func (x *JoinList) String() string {
 func (*JoinList) ProtoMessage() {}
 
 func (x *JoinList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3217,7 @@ func (x *JoinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinList.ProtoReflect.Descriptor instead.
 func (*JoinList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *JoinList) GetJoins() []*Join {
@@ -3116,7 +3239,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3251,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3264,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Join) GetVersion() uint64 {
@@ -3176,7 +3299,7 @@ type UpdateFragment struct {
 
 func (x *UpdateFragment) Reset() {
 	*x = UpdateFragment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3311,7 @@ func (x *UpdateFragment) String() string {
 func (*UpdateFragment) ProtoMessage() {}
 
 func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3324,7 @@ func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateFragment.ProtoReflect.Descriptor instead.
 func (*UpdateFragment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UpdateFragment) GetData() []byte {
@@ -3261,7 +3384,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3396,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3409,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -3425,7 +3548,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3560,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3573,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -3533,7 +3656,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3668,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3681,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -3706,7 +3829,7 @@ type ReplicaUpdate struct {
 
 func (x *ReplicaUpdate) Reset() {
 	*x = ReplicaUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3718,7 +3841,7 @@ func (x *ReplicaUpdate) String() string {
 func (*ReplicaUpdate) ProtoMessage() {}
 
 func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +3854,7 @@ func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaUpdate.ProtoReflect.Descriptor instead.
 func (*ReplicaUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReplicaUpdate) GetVersion() uint64 {
@@ -3779,7 +3902,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3914,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3927,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -3911,7 +4034,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +4046,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +4059,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -4032,7 +4155,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4167,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4180,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -4170,13 +4293,15 @@ type ReportBatch struct {
 	Objects []*ObjectReport `protobuf:"bytes,5,rep,name=objects,proto3" json:"objects,omitempty"`
 	// The workers that the scheduler has refused for their release.
 	OutdatedWorkers []string `protobuf:"bytes,6,rep,name=outdated_workers,json=outdatedWorkers,proto3" json:"outdated_workers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The positions of nodes and disks that the scheduler's history does not cover.
+	UncoveredPositions []*Position `protobuf:"bytes,700,rep,name=uncovered_positions,json=uncoveredPositions,proto3" json:"uncovered_positions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4313,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4326,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -4246,6 +4371,13 @@ func (x *ReportBatch) GetOutdatedWorkers() []string {
 	return nil
 }
 
+func (x *ReportBatch) GetUncoveredPositions() []*Position {
+	if x != nil {
+		return x.UncoveredPositions
+	}
+	return nil
+}
+
 // ObjectReport is the result of a scheduler's read of a version's object in the origin.
 type ObjectReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4277,7 +4409,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4289,7 +4421,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4302,7 +4434,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -4410,7 +4542,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4554,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4567,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -4528,7 +4660,7 @@ type WorkerPreemption struct {
 
 func (x *WorkerPreemption) Reset() {
 	*x = WorkerPreemption{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4540,7 +4672,7 @@ func (x *WorkerPreemption) String() string {
 func (*WorkerPreemption) ProtoMessage() {}
 
 func (x *WorkerPreemption) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4553,7 +4685,7 @@ func (x *WorkerPreemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPreemption.ProtoReflect.Descriptor instead.
 func (*WorkerPreemption) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WorkerPreemption) GetWorker() uint32 {
@@ -4593,7 +4725,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4605,7 +4737,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4618,7 +4750,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -4660,7 +4792,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4672,7 +4804,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4685,7 +4817,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -4710,7 +4842,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4722,7 +4854,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4735,7 +4867,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 // StoredSequence is the last record of an epoch whose write the archive's store has acknowledged.
@@ -4749,7 +4881,7 @@ type StoredSequence struct {
 
 func (x *StoredSequence) Reset() {
 	*x = StoredSequence{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4761,7 +4893,7 @@ func (x *StoredSequence) String() string {
 func (*StoredSequence) ProtoMessage() {}
 
 func (x *StoredSequence) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4774,7 +4906,7 @@ func (x *StoredSequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSequence.ProtoReflect.Descriptor instead.
 func (*StoredSequence) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StoredSequence) GetEpoch() uint64 {
@@ -4799,7 +4931,7 @@ type AnnounceStoredSequenceResponse struct {
 
 func (x *AnnounceStoredSequenceResponse) Reset() {
 	*x = AnnounceStoredSequenceResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4943,7 @@ func (x *AnnounceStoredSequenceResponse) String() string {
 func (*AnnounceStoredSequenceResponse) ProtoMessage() {}
 
 func (x *AnnounceStoredSequenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4956,7 @@ func (x *AnnounceStoredSequenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceStoredSequenceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceStoredSequenceResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 type ProbeOriginRequest struct {
@@ -4839,7 +4971,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4851,7 +4983,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +4996,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -4889,7 +5021,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[54]
+	mi := &file_chunksched_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4901,7 +5033,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[54]
+	mi := &file_chunksched_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4914,7 +5046,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{55}
 }
 
 // The fields are those of the leader's own check.
@@ -4930,7 +5062,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[55]
+	mi := &file_chunksched_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4942,7 +5074,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[55]
+	mi := &file_chunksched_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4955,7 +5087,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{55}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -4995,7 +5127,7 @@ type CountRowsRequest struct {
 
 func (x *CountRowsRequest) Reset() {
 	*x = CountRowsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[56]
+	mi := &file_chunksched_v1_node_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5139,7 @@ func (x *CountRowsRequest) String() string {
 func (*CountRowsRequest) ProtoMessage() {}
 
 func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[56]
+	mi := &file_chunksched_v1_node_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5152,7 @@ func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsRequest.ProtoReflect.Descriptor instead.
 func (*CountRowsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{56}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CountRowsRequest) GetObject() *ChunkSpec {
@@ -5040,7 +5172,7 @@ type CountRowsResponse struct {
 
 func (x *CountRowsResponse) Reset() {
 	*x = CountRowsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[57]
+	mi := &file_chunksched_v1_node_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5052,7 +5184,7 @@ func (x *CountRowsResponse) String() string {
 func (*CountRowsResponse) ProtoMessage() {}
 
 func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[57]
+	mi := &file_chunksched_v1_node_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5065,7 +5197,7 @@ func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsResponse.ProtoReflect.Descriptor instead.
 func (*CountRowsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{57}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CountRowsResponse) GetCounts() map[string]int64 {
@@ -5087,7 +5219,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[58]
+	mi := &file_chunksched_v1_node_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5099,7 +5231,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[58]
+	mi := &file_chunksched_v1_node_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5112,7 +5244,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{58}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -5146,7 +5278,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[59]
+	mi := &file_chunksched_v1_node_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5158,7 +5290,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[59]
+	mi := &file_chunksched_v1_node_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5171,7 +5303,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{59}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -5197,7 +5329,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[60]
+	mi := &file_chunksched_v1_node_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5209,7 +5341,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[60]
+	mi := &file_chunksched_v1_node_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5222,7 +5354,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{60}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -5268,7 +5400,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[61]
+	mi := &file_chunksched_v1_node_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5280,7 +5412,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[61]
+	mi := &file_chunksched_v1_node_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5293,14 +5425,14 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{61}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{62}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xfa\x02\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xa4\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -5311,8 +5443,16 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05offer\x18\xaa\x01 \x01(\v2\x1c.chunksched.v1.SnapshotOfferR\x05offer\x12\x1a\n" +
 	"\bis_stale\x18\xb1\x04 \x01(\bR\aisStale\x12A\n" +
 	"\rarchive_proof\x18\xab\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12$\n" +
-	"\rrevoked_nodes\x18\xac\x01 \x03(\tR\frevokedNodesJ\x04\b\x04\x10\x05J\x04\b\n" +
-	"\x10\v\"\xc9\x01\n" +
+	"\rrevoked_nodes\x18\xac\x01 \x03(\tR\frevokedNodes\x12(\n" +
+	"\x0fsigned_position\x18\xbc\x05 \x01(\fR\x0esignedPositionJ\x04\b\x04\x10\x05J\x04\b\n" +
+	"\x10\v\"\x8a\x01\n" +
+	"\bPosition\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x01 \x01(\x06R\tlineageId\x12\x17\n" +
+	"\aseal_id\x18\x02 \x01(\x06R\x06sealId\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\"\xc9\x01\n" +
 	"\fArchiveProof\x12\x1f\n" +
 	"\vepoch_start\x18\x01 \x01(\x04R\n" +
 	"epochStart\x12\x1a\n" +
@@ -5325,7 +5465,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
-	"page_count\x18\x03 \x01(\rR\tpageCount\"\xdc\x02\n" +
+	"page_count\x18\x03 \x01(\rR\tpageCount\"\xce\x03\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -5335,12 +5475,17 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\x12C\n" +
 	"\x0eabsent_workers\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerContactR\rabsentWorkers\x12=\n" +
-	"\flost_numbers\x18\x15 \x03(\v2\x1a.chunksched.v1.NumberRangeR\vlostNumbers\"7\n" +
+	"\flost_numbers\x18\x15 \x03(\v2\x1a.chunksched.v1.NumberRangeR\vlostNumbers\x12(\n" +
+	"\x0fsigned_position\x18\xbc\x05 \x01(\fR\x0esignedPosition\x12\x1a\n" +
+	"\x05epoch\x18\xbd\x05 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12 \n" +
+	"\vepoch_start\x18\xbe\x05 \x01(\x04R\n" +
+	"epochStartB\b\n" +
+	"\x06_epoch\"7\n" +
 	"\vNumberRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x9b\x04\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xc5\x04\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
@@ -5352,15 +5497,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
 	"\tchallenge\x18\x06 \x01(\x06R\tchallenge\x12B\n" +
 	"\x1aextended_lease_nanoseconds\x18\x92\x04 \x01(\x03H\x00R\x18extendedLeaseNanoseconds\x88\x01\x01\x121\n" +
-	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysB\x1d\n" +
-	"\x1b_extended_lease_nanosecondsJ\x04\b\x04\x10\x05J\x04\b\x1f\x10 J\x04\b(\x10)\"\x93\x01\n" +
+	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relays\x12(\n" +
+	"\x0fsigned_position\x18\xbc\x05 \x01(\fR\x0esignedPositionB\x1d\n" +
+	"\x1b_extended_lease_nanosecondsJ\x04\b\x04\x10\x05J\x04\b\x1f\x10 J\x04\b(\x10)\"[\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x17\n" +
-	"\aseal_id\x18\x04 \x01(\x06R\x06sealId\x12\x1d\n" +
-	"\n" +
-	"lineage_id\x18\x05 \x01(\x06R\tlineageId\"\x8c\x02\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x8c\x02\n" +
 	"\rWitnessReport\x12:\n" +
 	"\bposition\x18\x01 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x1b\n" +
@@ -5432,7 +5575,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x126\n" +
-	"\aholders\x18\x04 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\aholders\"\xb3\t\n" +
+	"\aholders\x18\x04 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\aholders\"\xdd\t\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -5466,7 +5609,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"build_rate\x18\x17 \x01(\x03R\tbuildRate\x12\x1b\n" +
 	"\bcapacity\x18\xc8\x01 \x01(\x03R\bcapacity\x127\n" +
 	"\awitness\x18\x98\x01 \x01(\v2\x1c.chunksched.v1.WitnessReportR\awitness\x12\x19\n" +
-	"\atunnels\x18\xd2\x01 \x03(\tR\atunnelsB\x16\n" +
+	"\atunnels\x18\xd2\x01 \x03(\tR\atunnels\x12(\n" +
+	"\x0fsigned_position\x18\xbc\x05 \x01(\fR\x0esignedPositionB\x16\n" +
 	"\x14_assignment_checksumJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
 	"\vWorkerFault\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
@@ -5525,7 +5669,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0eGatewayMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1c.chunksched.v1.GatewayReportH\x00R\x06reportB\t\n" +
-	"\amessage\"\x87\x04\n" +
+	"\amessage\"\xb1\x04\n" +
 	"\rGatewayUpdate\x122\n" +
 	"\awelcome\x18\x01 \x01(\v2\x16.chunksched.v1.WelcomeH\x00R\awelcome\x124\n" +
 	"\x05delta\x18\x02 \x01(\v2\x1c.chunksched.v1.SnapshotDeltaH\x00R\x05delta\x128\n" +
@@ -5536,7 +5680,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0eaccepted_offer\x18\x05 \x01(\v2\x1c.chunksched.v1.SnapshotOfferH\x00R\racceptedOffer\x12;\n" +
 	"\bfragment\x18\x06 \x01(\v2\x1d.chunksched.v1.UpdateFragmentH\x00R\bfragment\x12/\n" +
 	"\x05joins\x18\a \x01(\v2\x17.chunksched.v1.JoinListH\x00R\x05joins\x12N\n" +
-	"\x10retired_replicas\x18\b \x01(\v2!.chunksched.v1.RetiredReplicaListH\x00R\x0fretiredReplicasB\b\n" +
+	"\x10retired_replicas\x18\b \x01(\v2!.chunksched.v1.RetiredReplicaListH\x00R\x0fretiredReplicas\x12(\n" +
+	"\x0fsigned_position\x18\xbc\x05 \x01(\fR\x0esignedPositionB\b\n" +
 	"\x06update\"O\n" +
 	"\x12RetiredReplicaList\x129\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1d.chunksched.v1.RetiredReplicaR\breplicas\"a\n" +
@@ -5650,7 +5795,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06format\x18\v \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x16\n" +
 	"\x06parent\x18\f \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06offset\x18\r \x01(\x03R\x06offset\x12&\n" +
-	"\x0frows_changed_at\x18\x0e \x01(\x04R\rrowsChangedAt\"\xa8\x02\n" +
+	"\x0frows_changed_at\x18\x0e \x01(\x04R\rrowsChangedAt\"\xf3\x02\n" +
 	"\vReportBatch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.chunksched.v1.BatchIDR\x02id\x125\n" +
 	"\aworkers\x18\x02 \x03(\v2\x1b.chunksched.v1.WorkerReportR\aworkers\x128\n" +
@@ -5659,7 +5804,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"overloaded\x18\x04 \x01(\bR\n" +
 	"overloaded\x125\n" +
 	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\x12)\n" +
-	"\x10outdated_workers\x18\x06 \x03(\tR\x0foutdatedWorkers\"\xc3\x03\n" +
+	"\x10outdated_workers\x18\x06 \x03(\tR\x0foutdatedWorkers\x12I\n" +
+	"\x13uncovered_positions\x18\xbc\x05 \x03(\v2\x17.chunksched.v1.PositionR\x12uncoveredPositions\"\xc3\x03\n" +
 	"\fObjectReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
@@ -5786,216 +5932,218 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),                   // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                       // 1: chunksched.v1.FailureKind
 	(*Hello)(nil),                          // 2: chunksched.v1.Hello
-	(*ArchiveProof)(nil),                   // 3: chunksched.v1.ArchiveProof
-	(*SnapshotOffer)(nil),                  // 4: chunksched.v1.SnapshotOffer
-	(*Welcome)(nil),                        // 5: chunksched.v1.Welcome
-	(*NumberRange)(nil),                    // 6: chunksched.v1.NumberRange
-	(*SchedulerAddresses)(nil),             // 7: chunksched.v1.SchedulerAddresses
-	(*Heartbeat)(nil),                      // 8: chunksched.v1.Heartbeat
-	(*CatalogPosition)(nil),                // 9: chunksched.v1.CatalogPosition
-	(*WitnessReport)(nil),                  // 10: chunksched.v1.WitnessReport
-	(*WorkerMessage)(nil),                  // 11: chunksched.v1.WorkerMessage
-	(*WorkerUpdate)(nil),                   // 12: chunksched.v1.WorkerUpdate
-	(*Unregistered)(nil),                   // 13: chunksched.v1.Unregistered
-	(*Assignment)(nil),                     // 14: chunksched.v1.Assignment
-	(*AssignmentEntry)(nil),                // 15: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),                  // 16: chunksched.v1.DownloadOrder
-	(*JoinedPart)(nil),                     // 17: chunksched.v1.JoinedPart
-	(*WorkerReport)(nil),                   // 18: chunksched.v1.WorkerReport
-	(*WorkerFault)(nil),                    // 19: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),                    // 20: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),                // 21: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),               // 22: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),         // 23: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil),        // 24: chunksched.v1.GetChunkSourcesResponse
-	(*ReadCachedObjectRequest)(nil),        // 25: chunksched.v1.ReadCachedObjectRequest
-	(*ReadCachedObjectResponse)(nil),       // 26: chunksched.v1.ReadCachedObjectResponse
-	(*ObjectPiece)(nil),                    // 27: chunksched.v1.ObjectPiece
-	(*CacheObjectPieceResponse)(nil),       // 28: chunksched.v1.CacheObjectPieceResponse
-	(*FindVersionsRequest)(nil),            // 29: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),           // 30: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),                   // 31: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),                 // 32: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),                  // 33: chunksched.v1.GatewayUpdate
-	(*RetiredReplicaList)(nil),             // 34: chunksched.v1.RetiredReplicaList
-	(*RetiredReplica)(nil),                 // 35: chunksched.v1.RetiredReplica
-	(*JoinList)(nil),                       // 36: chunksched.v1.JoinList
-	(*Join)(nil),                           // 37: chunksched.v1.Join
-	(*UpdateFragment)(nil),                 // 38: chunksched.v1.UpdateFragment
-	(*GatewayReport)(nil),                  // 39: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),                   // 40: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),                  // 41: chunksched.v1.SnapshotDelta
-	(*ReplicaUpdate)(nil),                  // 42: chunksched.v1.ReplicaUpdate
-	(*ChunkColumns)(nil),                   // 43: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),                  // 44: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),                   // 45: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),                    // 46: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),                   // 47: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),                   // 48: chunksched.v1.LeaderTimers
-	(*WorkerPreemption)(nil),               // 49: chunksched.v1.WorkerPreemption
-	(*WorkerPenalty)(nil),                  // 50: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                        // 51: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),         // 52: chunksched.v1.ForwardReportsResponse
-	(*StoredSequence)(nil),                 // 53: chunksched.v1.StoredSequence
-	(*AnnounceStoredSequenceResponse)(nil), // 54: chunksched.v1.AnnounceStoredSequenceResponse
-	(*ProbeOriginRequest)(nil),             // 55: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),            // 56: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),              // 57: chunksched.v1.HashObjectRequest
-	(*CountRowsRequest)(nil),               // 58: chunksched.v1.CountRowsRequest
-	(*CountRowsResponse)(nil),              // 59: chunksched.v1.CountRowsResponse
-	(*HashRangeRequest)(nil),               // 60: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),              // 61: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),           // 62: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),          // 63: chunksched.v1.InspectWorkerResponse
-	nil,                                    // 64: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                                    // 65: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	nil,                                    // 66: chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	nil,                                    // 67: chunksched.v1.CountRowsResponse.CountsEntry
-	(*Settings)(nil),                       // 68: chunksched.v1.Settings
-	(*WorkerContact)(nil),                  // 69: chunksched.v1.WorkerContact
-	(*RelayList)(nil),                      // 70: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),                   // 71: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),                      // 72: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),                      // 73: chunksched.v1.ChunkSpec
-	(Reason)(0),                            // 74: chunksched.v1.Reason
-	(*PartClaims)(nil),                     // 75: chunksched.v1.PartClaims
-	(*WorkerSpec)(nil),                     // 76: chunksched.v1.WorkerSpec
-	(TransferSource)(0),                    // 77: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),            // 78: google.protobuf.Duration
-	(*Dataset)(nil),                        // 79: chunksched.v1.Dataset
-	(ChunkFormat)(0),                       // 80: chunksched.v1.ChunkFormat
-	(Liveness)(0),                          // 81: chunksched.v1.Liveness
-	(*Relay)(nil),                          // 82: chunksched.v1.Relay
-	(ObjectState)(0),                       // 83: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),                   // 84: chunksched.v1.AcceptSchema
+	(*Position)(nil),                       // 3: chunksched.v1.Position
+	(*ArchiveProof)(nil),                   // 4: chunksched.v1.ArchiveProof
+	(*SnapshotOffer)(nil),                  // 5: chunksched.v1.SnapshotOffer
+	(*Welcome)(nil),                        // 6: chunksched.v1.Welcome
+	(*NumberRange)(nil),                    // 7: chunksched.v1.NumberRange
+	(*SchedulerAddresses)(nil),             // 8: chunksched.v1.SchedulerAddresses
+	(*Heartbeat)(nil),                      // 9: chunksched.v1.Heartbeat
+	(*CatalogPosition)(nil),                // 10: chunksched.v1.CatalogPosition
+	(*WitnessReport)(nil),                  // 11: chunksched.v1.WitnessReport
+	(*WorkerMessage)(nil),                  // 12: chunksched.v1.WorkerMessage
+	(*WorkerUpdate)(nil),                   // 13: chunksched.v1.WorkerUpdate
+	(*Unregistered)(nil),                   // 14: chunksched.v1.Unregistered
+	(*Assignment)(nil),                     // 15: chunksched.v1.Assignment
+	(*AssignmentEntry)(nil),                // 16: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),                  // 17: chunksched.v1.DownloadOrder
+	(*JoinedPart)(nil),                     // 18: chunksched.v1.JoinedPart
+	(*WorkerReport)(nil),                   // 19: chunksched.v1.WorkerReport
+	(*WorkerFault)(nil),                    // 20: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),                    // 21: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),                // 22: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),               // 23: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),         // 24: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil),        // 25: chunksched.v1.GetChunkSourcesResponse
+	(*ReadCachedObjectRequest)(nil),        // 26: chunksched.v1.ReadCachedObjectRequest
+	(*ReadCachedObjectResponse)(nil),       // 27: chunksched.v1.ReadCachedObjectResponse
+	(*ObjectPiece)(nil),                    // 28: chunksched.v1.ObjectPiece
+	(*CacheObjectPieceResponse)(nil),       // 29: chunksched.v1.CacheObjectPieceResponse
+	(*FindVersionsRequest)(nil),            // 30: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),           // 31: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),                   // 32: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),                 // 33: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),                  // 34: chunksched.v1.GatewayUpdate
+	(*RetiredReplicaList)(nil),             // 35: chunksched.v1.RetiredReplicaList
+	(*RetiredReplica)(nil),                 // 36: chunksched.v1.RetiredReplica
+	(*JoinList)(nil),                       // 37: chunksched.v1.JoinList
+	(*Join)(nil),                           // 38: chunksched.v1.Join
+	(*UpdateFragment)(nil),                 // 39: chunksched.v1.UpdateFragment
+	(*GatewayReport)(nil),                  // 40: chunksched.v1.GatewayReport
+	(*VersionReads)(nil),                   // 41: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),                  // 42: chunksched.v1.SnapshotDelta
+	(*ReplicaUpdate)(nil),                  // 43: chunksched.v1.ReplicaUpdate
+	(*ChunkColumns)(nil),                   // 44: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),                  // 45: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),                   // 46: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),                    // 47: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),                   // 48: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),                   // 49: chunksched.v1.LeaderTimers
+	(*WorkerPreemption)(nil),               // 50: chunksched.v1.WorkerPreemption
+	(*WorkerPenalty)(nil),                  // 51: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                        // 52: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),         // 53: chunksched.v1.ForwardReportsResponse
+	(*StoredSequence)(nil),                 // 54: chunksched.v1.StoredSequence
+	(*AnnounceStoredSequenceResponse)(nil), // 55: chunksched.v1.AnnounceStoredSequenceResponse
+	(*ProbeOriginRequest)(nil),             // 56: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),            // 57: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),              // 58: chunksched.v1.HashObjectRequest
+	(*CountRowsRequest)(nil),               // 59: chunksched.v1.CountRowsRequest
+	(*CountRowsResponse)(nil),              // 60: chunksched.v1.CountRowsResponse
+	(*HashRangeRequest)(nil),               // 61: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),              // 62: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),           // 63: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),          // 64: chunksched.v1.InspectWorkerResponse
+	nil,                                    // 65: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                                    // 66: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	nil,                                    // 67: chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	nil,                                    // 68: chunksched.v1.CountRowsResponse.CountsEntry
+	(*Settings)(nil),                       // 69: chunksched.v1.Settings
+	(*WorkerContact)(nil),                  // 70: chunksched.v1.WorkerContact
+	(*RelayList)(nil),                      // 71: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),                   // 72: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),                      // 73: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),                      // 74: chunksched.v1.ChunkSpec
+	(Reason)(0),                            // 75: chunksched.v1.Reason
+	(*PartClaims)(nil),                     // 76: chunksched.v1.PartClaims
+	(*WorkerSpec)(nil),                     // 77: chunksched.v1.WorkerSpec
+	(TransferSource)(0),                    // 78: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),            // 79: google.protobuf.Duration
+	(*Dataset)(nil),                        // 80: chunksched.v1.Dataset
+	(ChunkFormat)(0),                       // 81: chunksched.v1.ChunkFormat
+	(Liveness)(0),                          // 82: chunksched.v1.Liveness
+	(*Relay)(nil),                          // 83: chunksched.v1.Relay
+	(ObjectState)(0),                       // 84: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),                   // 85: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	4,   // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
-	3,   // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	68,  // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	69,  // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
-	6,   // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
-	3,   // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	9,   // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	70,  // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
-	9,   // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
+	5,   // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
+	4,   // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	69,  // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	70,  // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	7,   // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
+	4,   // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	10,  // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
+	71,  // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	10,  // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,   // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	18,  // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
-	5,   // 11: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
-	14,  // 12: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
-	8,   // 13: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	13,  // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
-	7,   // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	15,  // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	71,  // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	68,  // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	72,  // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	16,  // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	73,  // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	74,  // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	44,  // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	24,  // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	17,  // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	75,  // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
-	44,  // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
-	3,   // 28: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	76,  // 29: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	20,  // 30: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	21,  // 31: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	22,  // 32: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	19,  // 33: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	10,  // 34: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	19,  // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	6,   // 11: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
+	15,  // 12: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
+	9,   // 13: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	14,  // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
+	8,   // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	16,  // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	72,  // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	69,  // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	73,  // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	17,  // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	74,  // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	75,  // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	45,  // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	25,  // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	18,  // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
+	76,  // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
+	45,  // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
+	4,   // 28: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	77,  // 29: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	21,  // 30: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	22,  // 31: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	23,  // 32: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	20,  // 33: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	11,  // 34: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
 	0,   // 35: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,   // 36: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	77,  // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	44,  // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	31,  // 39: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	16,  // 40: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	78,  // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	45,  // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	32,  // 39: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	17,  // 40: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
 	2,   // 41: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	39,  // 42: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	5,   // 43: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	41,  // 44: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	8,   // 45: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	7,   // 46: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	4,   // 47: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	38,  // 48: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	36,  // 49: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
-	34,  // 50: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
-	35,  // 51: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
-	37,  // 52: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
-	40,  // 53: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	78,  // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	19,  // 55: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	19,  // 56: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	19,  // 57: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	19,  // 58: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	68,  // 59: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	79,  // 60: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	44,  // 61: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	45,  // 62: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	43,  // 63: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	42,  // 64: chunksched.v1.SnapshotDelta.replica_updates:type_name -> chunksched.v1.ReplicaUpdate
-	80,  // 65: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	81,  // 66: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	82,  // 67: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	80,  // 68: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	51,  // 69: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	18,  // 70: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	39,  // 71: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	47,  // 72: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	83,  // 73: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	80,  // 74: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	84,  // 75: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	64,  // 76: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	65,  // 77: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	50,  // 78: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	66,  // 79: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	49,  // 80: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
-	74,  // 81: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
-	73,  // 82: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	73,  // 83: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	73,  // 84: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	67,  // 85: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	73,  // 86: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	31,  // 87: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	82,  // 88: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	82,  // 89: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11,  // 90: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	32,  // 91: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23,  // 92: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25,  // 93: chunksched.v1.NodeService.ReadCachedObject:input_type -> chunksched.v1.ReadCachedObjectRequest
-	29,  // 94: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	46,  // 95: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	53,  // 96: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
-	27,  // 97: chunksched.v1.PeerService.CacheObjectPiece:input_type -> chunksched.v1.ObjectPiece
-	55,  // 98: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	57,  // 99: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	58,  // 100: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	60,  // 101: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	62,  // 102: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12,  // 103: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	33,  // 104: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24,  // 105: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26,  // 106: chunksched.v1.NodeService.ReadCachedObject:output_type -> chunksched.v1.ReadCachedObjectResponse
-	30,  // 107: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	52,  // 108: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	54,  // 109: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
-	28,  // 110: chunksched.v1.PeerService.CacheObjectPiece:output_type -> chunksched.v1.CacheObjectPieceResponse
-	56,  // 111: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	47,  // 112: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	59,  // 113: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	61,  // 114: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	63,  // 115: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	103, // [103:116] is the sub-list for method output_type
-	90,  // [90:103] is the sub-list for method input_type
-	90,  // [90:90] is the sub-list for extension type_name
-	90,  // [90:90] is the sub-list for extension extendee
-	0,   // [0:90] is the sub-list for field type_name
+	40,  // 42: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	6,   // 43: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	42,  // 44: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	9,   // 45: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	8,   // 46: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	5,   // 47: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
+	39,  // 48: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	37,  // 49: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
+	35,  // 50: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
+	36,  // 51: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
+	38,  // 52: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
+	41,  // 53: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	79,  // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	20,  // 55: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	20,  // 56: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	20,  // 57: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	20,  // 58: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	69,  // 59: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	80,  // 60: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	45,  // 61: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	46,  // 62: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	44,  // 63: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	43,  // 64: chunksched.v1.SnapshotDelta.replica_updates:type_name -> chunksched.v1.ReplicaUpdate
+	81,  // 65: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	82,  // 66: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	83,  // 67: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	81,  // 68: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	52,  // 69: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	19,  // 70: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	40,  // 71: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	48,  // 72: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	3,   // 73: chunksched.v1.ReportBatch.uncovered_positions:type_name -> chunksched.v1.Position
+	84,  // 74: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	81,  // 75: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	85,  // 76: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	65,  // 77: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	66,  // 78: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	51,  // 79: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	67,  // 80: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	50,  // 81: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
+	75,  // 82: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
+	74,  // 83: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	74,  // 84: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	74,  // 85: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	68,  // 86: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	74,  // 87: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	32,  // 88: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	83,  // 89: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	83,  // 90: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	12,  // 91: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	33,  // 92: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	24,  // 93: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	26,  // 94: chunksched.v1.NodeService.ReadCachedObject:input_type -> chunksched.v1.ReadCachedObjectRequest
+	30,  // 95: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	47,  // 96: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	54,  // 97: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
+	28,  // 98: chunksched.v1.PeerService.CacheObjectPiece:input_type -> chunksched.v1.ObjectPiece
+	56,  // 99: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	58,  // 100: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	59,  // 101: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	61,  // 102: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	63,  // 103: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	13,  // 104: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	34,  // 105: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	25,  // 106: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	27,  // 107: chunksched.v1.NodeService.ReadCachedObject:output_type -> chunksched.v1.ReadCachedObjectResponse
+	31,  // 108: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	53,  // 109: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	55,  // 110: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
+	29,  // 111: chunksched.v1.PeerService.CacheObjectPiece:output_type -> chunksched.v1.CacheObjectPieceResponse
+	57,  // 112: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	48,  // 113: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	60,  // 114: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	62,  // 115: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	64,  // 116: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	104, // [104:117] is the sub-list for method output_type
+	91,  // [91:104] is the sub-list for method input_type
+	91,  // [91:91] is the sub-list for extension type_name
+	91,  // [91:91] is the sub-list for extension extendee
+	0,   // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -6004,24 +6152,25 @@ func file_chunksched_v1_node_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
-	file_chunksched_v1_node_proto_msgTypes[6].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[9].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[7].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[10].OneofWrappers = []any{
 		(*WorkerMessage_Hello)(nil),
 		(*WorkerMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[10].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[11].OneofWrappers = []any{
 		(*WorkerUpdate_Welcome)(nil),
 		(*WorkerUpdate_Assignment)(nil),
 		(*WorkerUpdate_Heartbeat)(nil),
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[16].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[30].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[17].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[31].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[31].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[32].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
@@ -6031,15 +6180,15 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_Joins)(nil),
 		(*GatewayUpdate_RetiredReplicas)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[39].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[53].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[40].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
