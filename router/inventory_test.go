@@ -15,7 +15,7 @@ import (
 
 func TestVersionWithoutListedReplicasIsReadFromAbsentWorkers(t *testing.T) {
 	cluster := fakecluster.New(t, nil)
-	cluster.Replicas = nil
+	cluster.Replicas, cluster.EpochStart = nil, 1<<nodeprotocol.EpochShift
 	for _, worker := range cluster.Workers {
 		cluster.AbsentWorkers = append(cluster.AbsentWorkers, &pb.WorkerContact{Name: worker.Name, Address: worker.Address, Operator: "operator-of-" + worker.Name})
 		worker.InventoryMutex.Lock()

@@ -120,8 +120,8 @@ type Router struct {
 	timer  *time.Timer
 	// snapshotFile is nil without a data directory.
 	snapshotFile *snapshotfile.File
-	// storedClusterID is the content of clusterIDFile, once its write has finished.
-	storedClusterID string
+	// These are the contents of clusterIDFile and positionFile.
+	storedClusterID, storedPosition *storedValue
 	// credentials and runCtx are set before the first view that has a snapshot.
 	credentials *pki.Credentials
 	runCtx      context.Context
@@ -145,10 +145,16 @@ func New(config Config) (*Router, error) {
 	}
 	r.suspension = newSuspensionDetector(r.startedAt)
 	var err error
-	if r.storedClusterID, err = loadClusterID(config.DataDirectory); err != nil {
+	if r.storedClusterID, err = openStoredValue(config.DataDirectory, clusterIDFile); err != nil {
 		return nil, err
 	}
-	r.core = gatewaycore.New(gatewaycore.Config{Seed: rand.Uint64(), ClusterID: r.storedClusterID, Site: config.Site}, (*subscription)(r), 0)
+	if r.storedPosition, err = openStoredValue(config.DataDirectory, positionFile); err != nil {
+		return nil, err
+	}
+	r.core = gatewaycore.New(gatewaycore.Config{
+		Seed: rand.Uint64(), Site: config.Site,
+		ClusterID: r.storedClusterID.getValue(), Position: []byte(r.storedPosition.getValue()),
+	}, (*subscription)(r), 0)
 	r.selector = r.core.Selector()
 	r.published.Store(&publishedView{r.core.View(), make(chan struct{})})
 	r.pool = workerclient.NewPool(cmp.Or(config.MaxIdleConnections, DefaultMaxIdleConnections), r.dialWorker)
@@ -174,7 +180,7 @@ func (r *Router) Run(ctx context.Context) error {
 	}
 	credentials, err := pki.Obtain(ctx, pki.JoinConfig{
 		Role: pki.RoleGateway, Token: r.config.JoinToken, Directory: r.config.DataDirectory,
-		Schedulers: r.config.Schedulers, ClusterID: r.storedClusterID, Logger: r.logger,
+		Schedulers: r.config.Schedulers, ClusterID: r.storedClusterID.getValue(), Logger: r.logger,
 	})
 	if ctx.Err() != nil {
 		return nil
@@ -213,6 +219,8 @@ func (r *Router) Run(ctx context.Context) error {
 
 	tasks.Go(func() { credentials.RunRenewal(ctx, r.logger) })
 	tasks.Go(func() { r.reportServedBytes(ctx, client.ReportServedBytes) })
+	tasks.Go(func() { r.storedClusterID.writeValues(ctx, r.logger) })
+	tasks.Go(func() { r.storedPosition.writeValues(ctx, r.logger) })
 	tasks.Go(func() { r.sweepConnections(ctx) })
 	if !r.config.ConnectsOnDemand {
 		tasks.Go(func() { r.warmConnections(ctx) })

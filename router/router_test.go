@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -214,4 +216,14 @@ func TestInvalidOpenIsRejected(t *testing.T) {
 	assert.ErrorIs(t, err, router.ErrRejected)
 	_, err = query.OpenRows(t.Context(), &router.Chunk{Version: 9, Replicas: []uint32{9}}, 0, 1)
 	assert.ErrorContains(t, err, "does not come from the pinned snapshot")
+}
+
+func TestRouterStoresThePositionOfTheScheduler(t *testing.T) {
+	cluster, directory := fakecluster.New(t, nil), t.TempDir()
+	cluster.SignedPosition = []byte("position")
+	startRouterOf(t, cluster, router.Config{DataDirectory: directory})
+	require.Eventually(t, func() bool {
+		content, _ := os.ReadFile(filepath.Join(directory, "position"))
+		return string(content) == "position"
+	}, waitTimeout, pollInterval)
 }

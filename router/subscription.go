@@ -43,7 +43,9 @@ func (s *subscription) publishView() {
 	}
 	s.published.Store(&publishedView{view, make(chan struct{})})
 	close(previous.replaced)
-	s.storeClusterID(view)
+	if view.Snapshot != nil && view.Snapshot.VersionCount() > 0 {
+		s.storedClusterID.setValue(view.ClusterID)
+	}
 	if previous.Snapshot == nil {
 		s.logger.Info("ready to serve", "snapshot", view.Snapshot.Number())
 	}
@@ -69,6 +71,7 @@ func (s *subscription) Received(update *pb.GatewayUpdate) {
 		if s.core.Receive(update, now); s.snapshotFile != nil && s.core.Snapshot() != base {
 			s.snapshotFile.RecordUpdate(base, s.core.Snapshot(), update.GetDelta())
 		}
+		s.storedPosition.setValue(string(s.core.GetPosition()))
 	})
 }
 

@@ -30,6 +30,8 @@ const (
 type storedState struct {
 	Format int    `json:"format"`
 	Epoch  uint64 `json:"epoch"`
+	// Position is that of pb.Hello. It changes often, so it is in the first sector.
+	Position []byte `json:"position,omitempty"`
 	// Number is the first applied in Epoch. Earlier releases did not store it.
 	Number         uint64   `json:"number,omitempty"`
 	Leaving        bool     `json:"leaving"`
@@ -148,11 +150,17 @@ func (w *worker) requestSave() {
 // start, at each request, and when the worker stops.
 func (w *worker) saveStateChanges() {
 	saveState := func() error {
-		return w.state.updateState(func(state *storedState) {
+		position := *w.position.Load()
+		err := w.state.updateState(func(state *storedState) {
+			state.Position = position
 			state.ArchivedSequence, state.ArchiveProof, state.Route = w.archivedSequence.Load(), w.archiveProof.Load(), w.route.Load()
 			state.RetainedTunnels, state.QueryDurations = w.tunnels.ListRetained(), w.queryDuration.exportState(time.Now())
 			state.RevokedNodes, state.SchedulerNames = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames()
 		})
+		if err == nil {
+			w.runEvent(func(time.Duration) { w.core.SetStoredPosition(position) })
+		}
+		return err
 	}
 	for isRunning := true; w.retryFileOperation("store the worker's state", saveState) && isRunning; {
 		select {

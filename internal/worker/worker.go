@@ -56,6 +56,7 @@ type worker struct {
 	revokedNodes     atomic.Pointer[[]string]
 	archivedSequence atomic.Uint64
 	archiveProof     atomic.Pointer[pb.ArchiveProof]
+	position         atomic.Pointer[[]byte]
 	// saveRequests wakes saveStateChanges.
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.
@@ -122,6 +123,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	w.revokedNodes.Store(&state.RevokedNodes)
 	w.archivedSequence.Store(state.ArchivedSequence)
 	w.archiveProof.Store(state.ArchiveProof)
+	w.position.Store(&state.Position)
 	w.queryDuration.importState(state.QueryDurations, time.Now())
 	credentials.SetRevokedNames(state.RevokedNodes)
 	credentials.SetSchedulerNames(state.SchedulerNames)
@@ -161,7 +163,7 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 	config := workercore.Config{
 		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits), ConnectionWindow: connectionWindow,
 		ClusterID: w.store.ClusterID(), Number: max(state.Number, state.Epoch<<nodeprotocol.EpochShift), RevokedNodes: state.RevokedNodes, Leaving: state.Leaving,
-		ArchivedSequence: state.ArchivedSequence, ArchiveProof: state.ArchiveProof,
+		ArchivedSequence: state.ArchivedSequence, ArchiveProof: state.ArchiveProof, Position: state.Position,
 	}
 	for _, held := range w.store.ListCopies() {
 		described := w.describeCopy(held)
@@ -266,6 +268,9 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 		w.core.Receive(update, now)
 		sequence, proof := w.core.GetArchivedSequence(), w.core.GetArchiveProof()
 		if formerProof := w.archiveProof.Swap(proof); w.archivedSequence.Swap(sequence) != sequence || !bytes.Equal(formerProof.GetMac(), proof.GetMac()) {
+			w.requestSave()
+		}
+		if position := w.core.GetPosition(); !bytes.Equal(*w.position.Swap(&position), position) {
 			w.requestSave()
 		}
 		if update.GetHeartbeat() == nil {

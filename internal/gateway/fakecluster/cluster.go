@@ -34,8 +34,10 @@ type Cluster struct {
 	Workers []*Worker
 	// Replicas are the IDs of the workers that PutChunks lists, initially all.
 	Replicas []uint32
-	// AbsentWorkers is the field of that name in each Welcome.
-	AbsentWorkers []*pb.WorkerContact
+	// These are the fields of the same names in each Welcome.
+	AbsentWorkers  []*pb.WorkerContact
+	EpochStart     uint64
+	SignedPosition []byte
 	// Silent makes the scheduler send no heartbeats.
 	Silent atomic.Bool
 	// IsDown makes the scheduler refuse new streams.

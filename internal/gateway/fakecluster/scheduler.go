@@ -37,6 +37,7 @@ func (s scheduler) StreamGateway(ctx context.Context, stream chunkschedv1connect
 	s.mutex.Lock()
 	updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: s.id, Settings: s.Snapshot().Settings().ToProto(), AbsentWorkers: s.AbsentWorkers,
+		EpochStart: s.EpochStart, SignedPosition: s.SignedPosition,
 	}}}
 	for page := range s.Snapshot().Pages() {
 		updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}}

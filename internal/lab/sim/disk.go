@@ -38,6 +38,7 @@ type disk struct {
 	// referenceCounts holds the number of versions that use the file of each object, where that differs from the preload.
 	referenceCounts map[file]int32
 	clusterID       string
+	position        []byte
 	number          uint64
 	// undoLog holds the former content of each file that changed recently, oldest first.
 	undoLog []undoRecord
@@ -182,7 +183,7 @@ func (h *workerHost) replaceDisk(files map[uint64]file) {
 
 func (h *workerHost) emptyDisk() {
 	h.replaceDisk(map[uint64]file{})
-	h.disk.clusterID, h.disk.number = "", 0
+	h.disk.clusterID, h.disk.number, h.disk.position = "", 0, nil
 }
 
 // rollBackDisk restores the files that the disk had age ago, or when it was last replaced.

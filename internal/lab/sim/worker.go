@@ -115,6 +115,7 @@ func (h *workerHost) createProcess() *workerStart {
 	s := h.s
 	config := workercore.Config{
 		Seed: s.random.Uint64(), Spec: h.getSpec(), ClusterID: h.disk.clusterID, Number: h.disk.number, Leaving: h.isDraining,
+		Position: h.disk.position,
 	}
 	if s.options.ConfigureWorker != nil {
 		s.options.ConfigureWorker(h.Name, &config)
@@ -194,6 +195,8 @@ func (p *workerProcess) receiveUpdate(message any) {
 		p.s.checker.checkAssignment(p.name, assignment)
 	}
 	p.worker.Receive(update, p.readClock())
+	p.host.disk.position = p.worker.GetPosition()
+	p.worker.SetStoredPosition(p.host.disk.position)
 	p.observeRelays(update)
 }
 

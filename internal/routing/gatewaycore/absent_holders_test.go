@@ -17,9 +17,7 @@ import (
 // Every attempt fails. The request for the inventory of the absent worker "holder" ends with inventoryErr.
 func listAttemptedWorkers(t *testing.T, operators []string, inventoryErr error) (names []string) {
 	h := newCoreHarness(1)
-	h.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{
-		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: "cluster", AbsentWorkers: []*pb.WorkerContact{{Name: "holder", Operator: "honest"}},
-	}}}, 0)
+	h.connectAfterRecovery(1<<nodeprotocol.EpochShift, &pb.WorkerContact{Name: "holder", Operator: "honest"})
 	chunk := &pb.RoutingChunk{Version: 1, Dataset: "events", End: 1, VisibleFrom: 1}
 	delta := &pb.SnapshotDelta{
 		Number: 1 << nodeprotocol.EpochShift, Settings: settings.Default().ToProto(), Datasets: []*pb.Dataset{{Name: "events", Replicas: 3}}, Chunks: []*pb.RoutingChunk{chunk},

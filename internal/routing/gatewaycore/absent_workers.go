@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -18,10 +17,8 @@ const maxRedundantVersions = 32_768
 type absentWorkers struct {
 	mutex   sync.Mutex
 	entries []*absentWorker
-	// checkAt is when requests are next due, unless the epoch differs from checkedEpoch.
-	checkAt      time.Duration
-	checkedEpoch uint64
-	expiresAt    time.Duration
+	// checkAt is when requests are next due. expiresAt is zero before the first recovery.
+	checkAt, expiresAt time.Duration
 }
 
 type absentWorker struct {
@@ -52,21 +49,24 @@ func (a *absentWorkers) setContacts(contacts []*pb.WorkerContact) {
 	}
 }
 
+// beginEpoch follows the first snapshot after a recovery.
+func (a *absentWorkers) beginEpoch(expiresAt time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.checkAt, a.expiresAt = 0, expiresAt
+	// The inventories were filtered by a snapshot of another epoch.
+	for _, entry := range a.entries {
+		entry.hasInventory = false
+	}
+}
+
 // TakeInventoryRequests returns the workers whose inventories the driver must request. It calls this after each
 // event of the Core, before it publishes the View, and answers each request with FinishInventoryRequest.
 func (s *Selector) TakeInventoryRequests(now time.Duration) (workers []*snapshot.Worker) {
 	a, newest := &s.absentWorkers, s.Snapshot()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	epoch := nodeprotocol.GetEpoch(newest.Number())
-	if epoch != a.checkedEpoch {
-		a.checkedEpoch, a.checkAt, a.expiresAt = epoch, now, now+newest.Settings().Retention()
-		// The inventories were filtered by a snapshot of another epoch.
-		for _, entry := range a.entries {
-			entry.hasInventory = false
-		}
-	}
-	if len(a.entries) == 0 || epoch == 0 || now < a.checkAt || now > a.expiresAt {
+	if len(a.entries) == 0 || a.expiresAt == 0 || now < a.checkAt || now > a.expiresAt {
 		return nil
 	}
 	a.checkAt = now + newest.Settings().HeartbeatInterval
@@ -82,13 +82,13 @@ func (s *Selector) TakeInventoryRequests(now time.Duration) (workers []*snapshot
 	return workers
 }
 
-// FinishInventoryRequest takes ownership of versions. It keeps only those of an earlier epoch, and a limited
+// FinishInventoryRequest takes ownership of versions. It keeps only those of the snapshot, and a limited
 // number at their floor, which bounds the memory that a false inventory can take.
 func (s *Selector) FinishInventoryRequest(worker *snapshot.Worker, versions []uint64, err error, now time.Duration) {
 	a, newest := &s.absentWorkers, s.Snapshot()
 	redundantCount := 0
 	versions = slices.DeleteFunc(versions, func(version uint64) bool {
-		chunk := findFormerVersion(newest, version)
+		chunk := newest.Version(version)
 		if chunk == nil || !hasOperatorFloor(newest, chunk) {
 			return chunk == nil
 		}
@@ -109,14 +109,6 @@ func (s *Selector) FinishInventoryRequest(worker *snapshot.Worker, versions []ui
 		entry.retryAt = now + s.getHeartbeatInterval()<<min(entry.failureCount, maxProbeBackoff)
 		entry.failureCount++
 	}
-}
-
-// findFormerVersion returns nil unless newest has the version, and an earlier epoch issued it.
-func findFormerVersion(newest *snapshot.Snapshot, version uint64) *snapshot.Chunk {
-	if nodeprotocol.GetEpoch(version) >= nodeprotocol.GetEpoch(newest.Number()) {
-		return nil
-	}
-	return newest.Version(version)
 }
 
 // hasOperatorFloor reports whether the chunk's listed workers that are not quarantined have as many operators as its floor.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/routing/gatewaycore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -15,10 +14,7 @@ import (
 
 func TestReadWaitsForTheInventoriesOfAbsentWorkers(t *testing.T) {
 	h := newCoreHarness(1)
-	h.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{
-		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: "cluster",
-		AbsentWorkers: []*pb.WorkerContact{{Name: "holder"}, {Name: "new"}, {Name: "revoked"}, {Name: "stopped"}},
-	}}}, 0)
+	h.absentWorkers = []*pb.WorkerContact{{Name: "holder"}, {Name: "new"}, {Name: "revoked"}, {Name: "stopped"}}
 	h.adoptRecovery(t, 1, nil, "revoked")
 	selector := h.Selector()
 	requested := selector.TakeInventoryRequests(0)

@@ -59,6 +59,8 @@ type Config struct {
 	Seed uint64
 	// ClusterID is that of the last snapshot with chunks that an earlier process served, if known.
 	ClusterID string
+	// Position is the last result of GetPosition in an earlier process, if known.
+	Position []byte
 	// Site is the region of the gateway, whose workers its reads prefer. It may be empty.
 	Site string
 	// Apply replaces Snapshot.Apply if set. A driver of many cores memoizes it.
@@ -113,6 +115,10 @@ type Core struct {
 
 	// archivedSequence is that of pb.GatewayReport.
 	archivedSequence uint64
+	// position is that of pb.Hello.
+	position []byte
+	// epochStart is the first number of the epoch of current, and announcedEpochStart that of the last Welcome.
+	epochStart, announcedEpochStart uint64
 	// lostNumbers is that of View.
 	lostNumbers *[]*pb.NumberRange
 
@@ -150,7 +156,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		output: output, apply: config.Apply, selector: NewSelector(empty, config.Site), ignoresRetiredReplicas: config.IgnoresRetiredReplicas,
 		storedClusterID: config.ClusterID, settings: empty.Settings(), current: empty, head: empty,
 		freshness: newFreshness(config.Seed), reportedAt: now, renewedAt: unknownTime, readsStartedAt: now,
-		random: rand.New(rand.NewPCG(config.Seed, 0)),
+		random: rand.New(rand.NewPCG(config.Seed, 0)), position: config.Position,
 	}
 }
 
@@ -159,6 +165,15 @@ func (c *Core) Selector() *Selector { return c.selector }
 
 // Snapshot returns the highest snapshot accepted, even before the gateway may serve.
 func (c *Core) Snapshot() *snapshot.Snapshot { return c.current }
+
+// GetPosition returns the last position that a scheduler has sent, or nil. No rule needs it to be durable.
+func (c *Core) GetPosition() []byte { return c.position }
+
+func (c *Core) receivePosition(position []byte) {
+	if len(position) > 0 {
+		c.position = position
+	}
+}
 
 // View returns the state that a query starting now would pin.
 func (c *Core) View() View {
@@ -175,12 +190,13 @@ func (c *Core) StreamOpened(now time.Duration) {
 		// The last scheduler may not yet have applied a restore into empty schedulers, which changes the cluster's ID.
 		empty := snapshot.Empty()
 		c.clusterID, c.current, c.head, c.freshness.pending = c.storedClusterID, empty, empty, false
-		c.archivedSequence = 0
+		c.archivedSequence, c.epochStart = 0, 0
 	}
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(), FeatureLevel: nodeprotocol.FeatureLevel,
 		HasNoChunks: c.current.VersionCount() == 0, Offer: c.offer.toProto(), IsStale: c.View().IsStale(now),
+		SignedPosition: c.position,
 	}}})
 	c.sendReport(now)
 }
@@ -203,6 +219,7 @@ func (c *Core) Receive(update *pb.GatewayUpdate, now time.Duration) {
 	if !c.connected {
 		return
 	}
+	c.receivePosition(update.GetSignedPosition())
 	var err error
 	switch message := update.GetUpdate().(type) {
 	case *pb.GatewayUpdate_Welcome:
@@ -260,7 +277,8 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome) error {
 		}
 		c.settings = announced
 	}
-	c.clusterID, c.welcomed = welcome.ClusterId, true
+	c.clusterID, c.welcomed, c.announcedEpochStart = welcome.ClusterId, true, welcome.GetEpochStart()
+	c.receivePosition(welcome.GetSignedPosition())
 	c.selector.absentWorkers.setContacts(welcome.GetAbsentWorkers())
 	// A scheduler that has missed the recovery has none.
 	if lost := welcome.GetLostNumbers(); len(lost) > 0 {
@@ -274,7 +292,7 @@ func (c *Core) changeCluster(clusterID string) {
 	empty := snapshot.Empty()
 	c.clusterID, c.storedClusterID, c.current, c.head = clusterID, clusterID, empty, empty
 	c.freshness.started, c.freshness.pending, c.freshness.newestAt = false, false, unknownTime
-	c.archivedSequence, c.lostNumbers = 0, nil
+	c.archivedSequence, c.epochStart, c.lostNumbers = 0, 0, nil
 	c.selector.SetSnapshot(empty)
 }
 
@@ -283,8 +301,8 @@ func (c *Core) checkSource(number uint64) error {
 	if !c.welcomed {
 		return errors.New("scheduler sent an update before Welcome")
 	}
-	if epoch, expected := nodeprotocol.GetEpoch(number), nodeprotocol.GetEpoch(c.current.Number()); epoch < expected {
-		return fmt.Errorf("scheduler is in epoch %d, expected at least %d", epoch, expected)
+	if number < c.epochStart {
+		return fmt.Errorf("scheduler has snapshot %d of an earlier epoch, expected at least %d", number, c.epochStart)
 	}
 	return nil
 }
@@ -330,7 +348,11 @@ func (c *Core) acceptSnapshot(next *snapshot.Snapshot, now time.Duration) {
 		return
 	}
 	c.current, c.settings = next, next.Settings()
-	isNewEpoch := nodeprotocol.GetEpoch(next.Number()) > nodeprotocol.GetEpoch(previous.Number())
+	isNewEpoch := c.epochStart < c.announcedEpochStart && c.announcedEpochStart <= next.Number()
+	if isNewEpoch {
+		c.epochStart = c.announcedEpochStart
+		c.selector.absentWorkers.beginEpoch(now + next.Settings().Retention())
+	}
 	if isNewEpoch && c.lostNumbers != nil {
 		// The sequence may be that of a lost history, and must not pass for one of this epoch.
 		c.archivedSequence = 0

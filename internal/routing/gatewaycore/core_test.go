@@ -29,6 +29,8 @@ type coreHarness struct {
 	reconnects []error
 	probed     []uint32
 	testReads  []gatewaycore.TestRead
+	// absentWorkers are those of the Welcome in adoptRecovery.
+	absentWorkers []*pb.WorkerContact
 }
 
 func (h *coreHarness) StartTestRead(test gatewaycore.TestRead) {
@@ -64,6 +66,15 @@ func newServingHarness(served *snapshot.Snapshot) *coreHarness {
 func (h *coreHarness) connect(clusterID string) {
 	h.StreamOpened(h.now)
 	h.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID}}}, h.now)
+}
+
+// connectAfterRecovery opens a stream to a scheduler whose epoch has the first number epochStart.
+func (h *coreHarness) connectAfterRecovery(epochStart uint64, absentWorkers ...*pb.WorkerContact) {
+	h.StreamOpened(h.now)
+	h.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{
+		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: "cluster",
+		EpochStart: epochStart, AbsentWorkers: absentWorkers,
+	}}}, h.now)
 }
 
 func (h *coreHarness) getLastReport() *pb.GatewayReport { return h.reports[len(h.reports)-1] }
@@ -197,14 +208,17 @@ func TestChecksumMismatchResynchronizesWithoutGoingBack(t *testing.T) {
 
 func TestOtherClusterAndEarlierEpochAreRefused(t *testing.T) {
 	restored, _ := advanceSnapshot(t, buildFleet(t, 3, 1), &pb.SnapshotDelta{Number: 1 << 40})
-	h := newServingHarness(restored)
+	h := newCoreHarness(1)
+	h.connectAfterRecovery(restored.Number())
+	h.AdoptSnapshot(restored, 0)
+	h.acknowledge(h.getLastReport().Sequence, restored.Number())
 	h.advanceTime(heartbeatInterval)
 	expected := h.View()
 	h.acknowledge(h.getLastReport().Sequence, 7)
 	h.connect("other")
 	h.acknowledge(h.getLastReport().Sequence, restored.Number())
 	require.Len(t, h.reconnects, 2)
-	assert.ErrorContains(t, h.reconnects[0], "epoch 0")
+	assert.ErrorContains(t, h.reconnects[0], "an earlier epoch")
 	assert.ErrorContains(t, h.reconnects[1], `cluster "other"`)
 	assert.Equal(t, expected, h.View())
 }

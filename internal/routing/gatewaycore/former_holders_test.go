@@ -20,6 +20,7 @@ func (h *coreHarness) adoptRecovery(t *testing.T, epoch uint64, sha256 []byte, r
 		Workers: []*pb.RoutingWorker{{Id: 1, Name: "new", Liveness: pb.Liveness_LIVENESS_ALIVE}},
 		Chunks:  []*pb.RoutingChunk{{Version: 1, Dataset: "events", End: 1, Replicas: []uint32{1}, VisibleFrom: 1, Sha256: sha256}},
 	})
+	h.connectAfterRecovery(recovered.Number(), h.absentWorkers...)
 	h.AdoptSnapshot(recovered, h.now)
 }
 

@@ -20,7 +20,7 @@ func TestSequenceOfALostHistoryIsNotReportedWithTheNextEpoch(t *testing.T) {
 
 	h.StreamOpened(h.now)
 	h.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{
-		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: "cluster", LostNumbers: []*pb.NumberRange{{First: 11, Last: firstNumber - 1}},
+		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: "cluster", EpochStart: firstNumber, LostNumbers: []*pb.NumberRange{{First: 11, Last: firstNumber - 1}},
 	}}}, h.now)
 	h.deliver(slices.Collect(filled.Pages())...)
 	require.EqualValues(t, firstNumber, h.getLastReport().GetApplied())

@@ -81,7 +81,10 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 		}
 		return nil, catalog.Errorf(catalog.Unavailable, "node %q has epoch %d, and this scheduler has epoch %d", name, epoch, own)
 	}
-	return &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID, Settings: c.state.Settings().ToProto()}, nil
+	return &pb.Welcome{
+		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID, Settings: c.state.Settings().ToProto(),
+		Epoch: new(c.state.Catalog().Epoch()), EpochStart: c.state.Catalog().EpochStart(),
+	}, nil
 }
 
 // namesOtherCluster means, for an accepted Hello, that the stream gets only the Welcome:

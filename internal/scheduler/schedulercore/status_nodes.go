@@ -77,7 +77,7 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 			Name: worker.Name(), Operator: worker.Operator(), Spec: worker.Spec(), Status: worker.ToStatus(),
 			Lagging: tracker.isLagging, Applied: tracker.applied, Revoked: c.state.IsRevoked(worker.Name()),
 			UsedBytes: worker.GetOccupiedBytes(), ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: getRetiredBytes(usage),
-			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
+			ReplicaCount: countRemainingReplicas(worker, l.state.Catalog().Epoch()), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
 		}
 		info.LagSeconds = c.commitTimes.GetAgeAbove(info.GetApplied(), now).Seconds()
 		info.Status.Liveness = getObservedLiveness(worker, observed)
@@ -163,14 +163,14 @@ func (l *leader) listSites(observed workerObservations) []*pb.SiteInfo {
 
 // countRemainingReplicas lets the drain of a worker with a failed disk end. Such a worker
 // never acknowledges a delete, and no query needs a copy whose delete is ordered.
-func countRemainingReplicas(worker placement.Worker) uint32 {
+func countRemainingReplicas(worker placement.Worker, epoch uint64) uint32 {
 	count := int64(worker.VersionCount())
 	if worker.IsQuarantined() {
 		count -= worker.Usage().Count[placement.Dropping] + worker.Usage().Count[placement.Cancelling]
 	}
 	// A backup has no replica records, so after a restore only the inventory shows that a drain has ended.
 	// A worker that returns after that is dead until it is reached, and its copies are not recorded meanwhile.
-	hasAllRecords := nodeprotocol.AreRecordsCompleteWithoutInventory(worker.ToStatus(), worker.Incarnation())
+	hasAllRecords := nodeprotocol.AreRecordsCompleteWithoutInventory(worker.ToStatus(), epoch)
 	isInventoryUnknown := worker.Session() == 0 || !worker.IsReconciled() && !hasAllRecords && !worker.IsQuarantined()
 	if worker.IsDraining() && isInventoryUnknown {
 		count = max(count, 1)

@@ -34,6 +34,8 @@ type Config struct {
 	ArchivedSequence uint64
 	// ArchiveProof is the last result of GetArchiveProof.
 	ArchiveProof *pb.ArchiveProof
+	// Position is the last result of GetPosition.
+	Position []byte
 	// Witness is that of the last report of an earlier process, with the leases that remain now, or nil.
 	Witness  *pb.WitnessReport
 	Copies   []Copy
@@ -89,6 +91,7 @@ type Core struct {
 	// archivedSequence and storedArchivedSequence are those of pb.WorkerReport.
 	archivedSequence, storedArchivedSequence uint64
 	archiveProof                             *pb.ArchiveProof
+	position                                 positionState
 	stream                                   streamState
 	session                                  sessionState
 	witness                                  witnessState
@@ -167,6 +170,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 
 		storedArchivedSequence: config.ArchivedSequence,
 		archiveProof:           config.ArchiveProof,
+		position:               positionState{received: config.Position, stored: config.Position},
 		witness:                resumeWitness(config.Witness, now),
 		replicas:               make(map[uint64]replica, len(config.Copies)),
 		referenceCounts:        map[sharedFile]int32{},

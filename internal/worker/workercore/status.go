@@ -16,8 +16,10 @@ type Status struct {
 	Session uint64
 	// Incarnation is zero, and Worker nil, until the session has an assignment.
 	Incarnation, Applied uint64
-	Worker               *pb.WorkerStatus
-	Spec                 *pb.WorkerSpec
+	// Epoch is zero before the first recovery.
+	Epoch  uint64
+	Worker *pb.WorkerStatus
+	Spec   *pb.WorkerSpec
 	// InContact means that the stream delivers heartbeats and has delivered the assignment.
 	InContact bool
 	Leaving   bool
@@ -39,6 +41,7 @@ func (c *Core) GetStatus() Status {
 		Session:       c.session.id,
 		Incarnation:   c.session.incarnation,
 		Applied:       c.session.applied,
+		Epoch:         c.getEpoch(),
 		Worker:        c.session.status,
 		Spec:          c.spec,
 		InContact:     c.stream.inContact && c.stream.synchronized,

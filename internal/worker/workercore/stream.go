@@ -45,6 +45,7 @@ func (c *Core) StreamOpened(now time.Duration) {
 	hello := &pb.Hello{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, FeatureLevel: nodeprotocol.FeatureLevel,
 		ClusterId: c.clusterID, Applied: c.highestNumber, HasNoChunks: len(c.replicas) == 0, ArchiveProof: c.archiveProof,
+		SignedPosition: c.position.received,
 	}
 	if c.archiveProof != nil && len(c.revokedNodes) <= nodeprotocol.MaxReportEntries {
 		hello.RevokedNodes = c.revokedNodes
@@ -105,6 +106,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 		c.schedulePeriodicReport(now)
 	}
 	c.stream.welcomed = true
+	c.receiveEpoch(welcome)
 	c.extendContact(now)
 	return nil
 }
@@ -113,6 +115,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 func (c *Core) changeCluster(clusterID string, now time.Duration) {
 	c.clusterID, c.highestNumber, c.archivedSequence, c.storedArchivedSequence = clusterID, 0, 0, 0
 	c.hasCommittedSettings, c.revokedNodes, c.witness, c.archiveProof = false, nil, witnessState{}, nil
+	c.position = positionState{}
 	c.output.SaveCluster(clusterID, 0)
 	c.renewSession(now)
 }
@@ -131,7 +134,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	}
 	c.stream.inContact, c.stream.timeoutCount = true, 0
 	c.archivedSequence = cmp.Or(heartbeat.ArchivedSequence, c.archivedSequence)
-	c.archiveProof = nodeprotocol.SelectHigherProof(c.archiveProof, heartbeat.ArchiveProof)
+	c.receivePosition(heartbeat)
 	c.witness.receiveHeartbeat(heartbeat, c.settings.WitnessLease())
 	c.extendContact(now)
 	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {
@@ -139,13 +142,6 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	}
 	if heartbeat.ReportNow {
 		c.sendReport(now)
-	}
-	return nil
-}
-
-func (c *Core) checkEpoch(number uint64) error {
-	if epoch, known := nodeprotocol.GetEpoch(number), nodeprotocol.GetEpoch(c.highestNumber); epoch < known {
-		return fmt.Errorf("%w: it has epoch %d, and this worker has seen epoch %d", ErrLowerEpoch, epoch, known)
 	}
 	return nil
 }
