@@ -55,6 +55,10 @@ type attempt struct {
 
 func (a *attempt) isEngineRequest() bool { return a.request.Method == http.MethodPost }
 
+func (a *attempt) isRedirected() bool {
+	return a.proof.MayRedirect && a.response != nil && a.response.StatusCode == workerapi.StatusRedirected
+}
+
 func (a *attempt) getTarget() workerclient.Target { return a.getTargetOfSize(a.isShort) }
 
 func (a *attempt) getTargetOfSize(isShort bool) workerclient.Target {

@@ -55,6 +55,9 @@ func (q *Query) openBlocks(ctx context.Context, chunk *Chunk, target readTarget)
 	if target.kind == kindRows {
 		request.Key.KeyField, request.BytesPerKey = cmp.Or(target.keyField, rows.DefaultKeyField), getBytesPerKey(chunk)
 	}
+	if chunk.Size <= maxWholeBlockSize && q.router.sharing.isHot(chunk, q.router.getTime()) {
+		request.Extent = getWholeRange(chunk, target)
+	}
 	reader, err := q.cache.Open(ctx, request)
 	if err != nil {
 		return nil, err
@@ -102,7 +105,16 @@ type blockSource struct {
 func (s *blockSource) OpenStream(ctx context.Context, from, to int64, isShared bool) (blockcache.Stream, error) {
 	target := s.target
 	target.from, target.to, target.isShared = from, to, isShared
-	stream, err := s.query.openStream(ctx, s.chunk, target)
+	if isShared && s.query.router.sharing.canUseOwner(target.estimateSize(s.chunk)) {
+		if stream, err := s.query.openHotBlock(ctx, s.chunk, target); !errors.Is(err, errOwnerFailed) {
+			return stream, err
+		}
+	}
+	return s.query.openReader(ctx, s.chunk, target)
+}
+
+func (q *Query) openReader(ctx context.Context, chunk *Chunk, target readTarget) (blockcache.Stream, error) {
+	stream, err := q.openStream(ctx, chunk, target)
 	if err != nil {
 		return nil, err
 	}

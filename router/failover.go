@@ -174,6 +174,11 @@ func (s *replicaStream) awaitAnswer() {
 // acceptResult passes the outcome to the state machine, and reports whether the attempt has won.
 func (s *replicaStream) acceptResult(finished *attempt) bool {
 	router := s.query.router
+	if finished.isRedirected() {
+		s.read.Cancel()
+		s.err = errRedirected
+		return false
+	}
 	router.metrics.outcomes[finished.outcome].Inc()
 	if finished.cause != nil {
 		s.recordFailure(finished.worker, finished.cause, finished.detail)

@@ -33,6 +33,7 @@ type metrics struct {
 	resumes           prometheus.Counter
 	restarts          prometheus.Counter
 	reconnects        prometheus.Counter
+	ownerFetches      *prometheus.CounterVec
 }
 
 func (r *Router) newMetrics() (*metrics, error) {
@@ -56,6 +57,13 @@ func (r *Router) newMetrics() (*metrics, error) {
 		restarts:          addCounters("query_restarts_total", "Queries restarted on a newer snapshot, because no replica of a replaced version answered.").WithLabelValues(),
 		reconnects:        addCounters("scheduler_switches_total", "Streams abandoned after lost contact or an invalid update.").WithLabelValues(),
 	}
+	m.ownerFetches = addCounters("cache_owner_fetches_total", "Fetches of hot blocks through their owners.", "result")
+	for _, result := range []string{ownerSucceeded, ownerFailed, ownerForged} {
+		m.ownerFetches.WithLabelValues(result)
+	}
+	addGauge("cache_owners", "Owners of hot blocks that this gateway can use.", func() float64 {
+		return float64(r.sharing.countOwners())
+	})
 	attempts := addCounters("read_attempts_total", "Requests sent to workers, by cause.", "kind")
 	for kind, label := range attemptKindLabels {
 		m.attempts[kind] = attempts.WithLabelValues(label)

@@ -55,13 +55,9 @@ func (r *Router) startRelays(ctx context.Context, credentials *pki.Credentials, 
 	if listener == nil {
 		return nil
 	}
-	for r.dialer.LocalAddress == "" {
-		var err error
-		if r.dialer.LocalAddress, _, err = socket.GuessAdvertiseAddress(ctx, listener.Addr(), credentials.Schedulers()); err != nil {
-			r.logger.Warn("cannot find the relay's address; retrying", "error", err)
-			if !ctxtime.Sleep(ctx, routeRetryInterval) {
-				return nil
-			}
+	if r.dialer.LocalAddress == "" {
+		if r.dialer.LocalAddress = r.guessAddress(ctx, listener.Addr(), credentials); r.dialer.LocalAddress == "" {
+			return nil
 		}
 	}
 	server := relay.NewServer(relay.ServerConfig{Node: node, Forward: r.forwardDial, MemoryLimit: relayMemoryLimit})
@@ -83,6 +79,20 @@ func (r *Router) startRelays(ctx context.Context, credentials *pki.Credentials, 
 		}
 	})
 	return nil
+}
+
+// guessAddress returns the port of listener on the interface that leads to the schedulers, or "" once ctx has ended.
+func (r *Router) guessAddress(ctx context.Context, listener net.Addr, credentials *pki.Credentials) string {
+	for {
+		address, _, err := socket.GuessAdvertiseAddress(ctx, listener, credentials.Schedulers())
+		if err == nil {
+			return address
+		}
+		r.logger.Warn("cannot find this gateway's address; retrying", "error", err)
+		if !ctxtime.Sleep(ctx, routeRetryInterval) {
+			return ""
+		}
+	}
 }
 
 // DrainRelay precedes the end of Run. If the router is a relay, it returns once the reads

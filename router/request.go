@@ -31,6 +31,10 @@ type readTarget struct {
 	countWholeRead func()
 	// isShared means that the cache reads the stream, for any number of queries.
 	isShared bool
+	// mayRedirect lets a worker end the read with errRedirected before its first answer.
+	mayRedirect bool
+	// recording, if not nil, receives the answer as its worker sends it.
+	recording *recording
 	// These belong to kindEngine. An operator other than "" limits the replicas.
 	engine   *EngineRequest
 	operator string
@@ -44,15 +48,15 @@ type readTarget struct {
 func (s *replicaStream) getResumeOffset() int64 { return s.offset + s.transfer.pendingSize }
 
 // estimateSize returns zero for an engine's answer.
-func (s *replicaStream) estimateSize() int64 {
+func (t *readTarget) estimateSize(chunk *Chunk) int64 {
 	const neighborRowCount = 2
-	switch s.target.kind {
+	switch t.kind {
 	case kindBytes:
-		return s.target.to - s.target.from
+		return t.to - t.from
 	case kindRows:
 		// The unsigned difference cannot overflow.
-		keyCount := float64(uint64(s.target.to-s.target.from)) + neighborRowCount
-		return int64(min(keyCount*getBytesPerKey(s.chunk), float64(s.chunk.Size)))
+		keyCount := float64(uint64(t.to-t.from)) + neighborRowCount
+		return int64(min(keyCount*getBytesPerKey(chunk), float64(chunk.Size)))
 	}
 	return 0
 }
@@ -61,7 +65,7 @@ func (s *replicaStream) estimateSize() int64 {
 func (s *replicaStream) isShort() bool {
 	// The rest of a frame is for hashes and whole leaves.
 	const maxShortSize = frames.MaxBodySize * 7 / 8
-	return s.target.kind != kindEngine && s.estimateSize() <= maxShortSize
+	return s.target.kind != kindEngine && s.target.estimateSize(s.chunk) <= maxShortSize
 }
 
 // newAttempt asks for the answer from the stream's offset on.
@@ -88,6 +92,7 @@ func (s *replicaStream) newAttempt(index int, worker *Worker) *attempt {
 	case kindEngine:
 		s.buildEngineRequest(a)
 	}
+	a.proof.MayRedirect = s.target.mayRedirect && s.latestWorker == nil
 	return a
 }
 

@@ -64,6 +64,9 @@ type Config struct {
 	MaxIdleConnections int
 	// CacheSize limits the memory for verified blocks, in bytes. Zero selects DefaultCacheSize, and NoCache none.
 	CacheSize int64
+	// CacheListenAddress, if not empty, makes the router share hot blocks with the gateways of its site, and is the
+	// host:port on which it serves them. An empty host selects the interface that leads to the schedulers.
+	CacheListenAddress string
 	// ConnectsOnDemand saves the connections that a router otherwise opens ahead of its queries, and for which
 	// CheckReady waits up to 5 s. It suits a program that makes few queries.
 	ConnectsOnDemand bool
@@ -91,6 +94,7 @@ type Router struct {
 	pool       *workerclient.Pool
 	// cache is nil for NoCache.
 	cache   *blockcache.Cache
+	sharing blockSharing
 	metrics *metrics
 	reads   readCounter
 	served  servedCounter
@@ -206,6 +210,9 @@ func (r *Router) Run(ctx context.Context) error {
 	stream := controlstream.NewGatewayStream(client, (*subscription)(r))
 	var tasks sync.WaitGroup
 	if err := r.startRelays(ctx, credentials, relayListener, &tasks); err != nil {
+		return err
+	}
+	if err := r.startSharing(ctx, credentials, &tasks); err != nil {
 		return err
 	}
 	r.mutex.Lock()

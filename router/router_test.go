@@ -46,8 +46,12 @@ func startRouterOf(t *testing.T, cluster *fakecluster.Cluster, config router.Con
 }
 
 func launchRouter(t *testing.T, cluster *fakecluster.Cluster, config router.Config) *testRouter {
-	registry := prometheus.NewRegistry()
 	cluster.PutChunks(0, 5000)
+	return connectRouter(t, cluster, config)
+}
+
+func connectRouter(t *testing.T, cluster *fakecluster.Cluster, config router.Config) *testRouter {
+	registry := prometheus.NewRegistry()
 	config.JoinToken, config.Registerer, config.Logger = cluster.CreateToken(), registry, slog.New(slog.DiscardHandler)
 	// Most tests need each read to reach a worker.
 	config.CacheSize = cmp.Or(config.CacheSize, router.NoCache)

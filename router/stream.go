@@ -45,12 +45,9 @@ type replicaStream struct {
 // openStream returns once a worker has started to answer.
 func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget) (*replicaStream, error) {
 	s := &replicaStream{query: q, chunk: chunk, target: target, ctx: ctx}
-	q.router.reads.countRead(chunk.Version)
-	if chunk.IsPart() && target.countWholeRead != nil {
-		target.countWholeRead()
-	}
 	request := q.newReadRequest(s.chunk)
-	request.IsAnswerStarted, request.Size = &q.isAnswerStarted, s.estimateSize()
+	request.IsAnswerStarted, request.Size = &q.isAnswerStarted, target.estimateSize(chunk)
+	request.IsUnconfirmed = target.recording != nil && target.recording.isUnconfirmed
 	if s.target.kind == kindEngine {
 		request.Engine, request.Operator, request.IsEligible = true, s.target.operator, s.target.isEligible
 		request.HasRefused = func(worker *Worker) bool { return !errors.Is(s.failures[worker.Name].cause, ErrEngineFailed) }
@@ -60,6 +57,13 @@ func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget)
 	}
 	s.read = q.router.selector.StartRead(request, s, q.router.getTime())
 	s.awaitFirstAnswer()
+	if errors.Is(s.err, errRedirected) {
+		return s, s.err
+	}
+	q.router.reads.countRead(chunk.Version)
+	if chunk.IsPart() && target.countWholeRead != nil {
+		target.countWholeRead()
+	}
 	if s.read.WasRefused() {
 		q.router.reads.addDemand(chunk.Version, gatewaycore.Demand{RefusalCount: 1})
 	}
@@ -133,7 +137,7 @@ func (s *replicaStream) resumeAnswer(err error) {
 		return
 	}
 	outcome := classifyTransferError(err)
-	if outcome == gatewaycore.InvalidProof {
+	if outcome == gatewaycore.InvalidProof && (s.target.recording == nil || !s.target.recording.isUnconfirmed) {
 		router.logInvalidProof(worker, s.chunk, err)
 	}
 	s.recordFailure(worker, ErrUnavailable, fmt.Sprintf("the answer broke at offset %d: %v", s.offset, err))

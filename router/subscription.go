@@ -41,6 +41,7 @@ func (s *subscription) publishView() {
 		s.published.Store(&publishedView{view, previous.replaced})
 		return
 	}
+	s.sharing.observeSnapshot(view.Snapshot, (*Router)(s).getTime())
 	s.published.Store(&publishedView{view, make(chan struct{})})
 	close(previous.replaced)
 	if view.Snapshot != nil && view.Snapshot.VersionCount() > 0 {
@@ -66,6 +67,9 @@ func (s *subscription) Received(update *pb.GatewayUpdate) {
 		}
 		if list := update.GetHeartbeat().GetRelays(); list != nil {
 			s.relays.Store(list)
+			if client := s.sharing.client.Load(); client != nil {
+				client.SetOwners(list.GetOwners())
+			}
 		}
 		base := s.core.Snapshot()
 		if s.core.Receive(update, now); s.snapshotFile != nil && s.core.Snapshot() != base {
@@ -85,7 +89,7 @@ func (s *subscription) Disconnected(error) {
 func (s *subscription) Send(message *pb.GatewayMessage) {
 	s.publishView()
 	if report := message.GetReport(); report != nil {
-		report.RelayAddress = s.dialer.LocalAddress
+		report.RelayAddress, report.OwnerAddress = s.dialer.LocalAddress, s.sharing.address
 	}
 	s.stream.Send(message)
 }

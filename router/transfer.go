@@ -61,6 +61,11 @@ func (t *transfer) startReading() {
 	s, target := t.stream, &t.stream.target
 	s.read.StartTransfer(s.query.router.getTime())
 	t.isStarted = true
+	if target.recording != nil {
+		if t.err = target.recording.startAnswer(t); t.err != nil {
+			s.err = t.err
+		}
+	}
 	switch target.kind {
 	case kindEngine:
 		t.answer = &t.body
@@ -170,6 +175,9 @@ func (b *responseBody) Read(buffer []byte) (byteCount int, err error) {
 		}
 	}
 	b.receivedSize += int64(byteCount)
+	if recorded := b.stream.target.recording; recorded != nil {
+		recorded.answer = append(recorded.answer, buffer[:byteCount]...)
+	}
 	return byteCount, b.err
 }
 

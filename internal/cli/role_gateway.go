@@ -67,6 +67,10 @@ After SIGTERM, /readyz fails. The gateway accepts queries until those that were 
 	flags.IntVar(&config.MaxIdleConnections, "max-idle-connections", router.DefaultMaxIdleConnections, "keep at most `N` idle connections to workers")
 	addParsedFlag(flags, &config.CacheSize, parseCacheSize, "cache-size", "",
 		"`SIZE` of the part of --memory-limit that caches verified data; 0 turns it off (default: a sixteenth)")
+	flags.StringVar(&config.CacheListenAddress, "cache-listen", ":0",
+		"`[HOST]:PORT` on which to share hot blocks with the site's gateways; empty shares none. "+
+			"HOST defaults to the interface that leads to the schedulers")
+	allowEmptyValue(flags, "cache-listen")
 	addParsedFlag(flags, &config.MemoryLimit, parsePositiveSize, "memory-limit", "",
 		"`SIZE` of the most memory to use, at least 1GiB; less than the default admits fewer clients (default 8GiB)")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")

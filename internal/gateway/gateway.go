@@ -97,6 +97,8 @@ type Config struct {
 	LimitHeap func(memoryLimit int64)
 	// CacheSize is the part of MemoryLimit for verified blocks. Zero selects a sixteenth, and router.NoCache none.
 	CacheSize int64
+	// CacheListenAddress is that of router.Config.
+	CacheListenAddress string
 	// Profiling adds /debug/pprof/ to MetricsAddress; see httpserver.Monitoring.
 	Profiling bool
 	// Logger may be nil, for slog.Default.
@@ -185,7 +187,7 @@ func Run(ctx context.Context, config Config) error {
 		JoinToken: config.JoinToken, DataDirectory: config.DataDirectory, Schedulers: config.Schedulers,
 		MaxIdleConnections: config.MaxIdleConnections, Site: config.Site, Registerer: registry, Logger: config.Logger,
 		RelayListenAddress: config.RelayListenAddress, RelayAdvertiseAddress: config.RelayAdvertiseAddress,
-		CacheSize: config.CacheSize,
+		CacheSize: config.CacheSize, CacheListenAddress: config.CacheListenAddress,
 	})
 	if err != nil {
 		return err

@@ -23,11 +23,6 @@ func (c *Cluster) StartForwarder() *relay.Server {
 		return socket.Connect(ctx, c.Workers[index].Address)
 	}})
 	address := pkitest.ServeConfigured(c.t, node.Credentials.ServerTLS(pki.RoleGateway), http.NotFoundHandler(), server.Register)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	heartbeat := &pb.Heartbeat{Number: c.Snapshot().Number(), Relays: &pb.RelayList{Relays: []*pb.Relay{{Name: name, Address: address}}}}
-	for stream := range c.streams {
-		stream <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}}
-	}
+	c.announceRelays(&pb.RelayList{Relays: []*pb.Relay{{Name: name, Address: address}}})
 	return server
 }

@@ -29,6 +29,8 @@ type Fault struct {
 	Delay time.Duration
 	// Status, if not zero, replaces the answer by an error.
 	Status int
+	// Redirects answers each request that permits it with workerapi.StatusRedirected.
+	Redirects bool
 	// BreakAfter, if not zero, aborts a longer answer after that many bytes.
 	BreakAfter int
 	// Stall keeps the connection open and silent instead of aborting it.
@@ -116,6 +118,8 @@ func (w *Worker) serveRead(writer http.ResponseWriter, request *http.Request) {
 	}
 	chunk := w.cluster.Snapshot().Version(version)
 	switch {
+	case fault.Redirects && request.URL.Query().Has(workerapi.RedirectParameter):
+		http.Error(writer, "redirected", workerapi.StatusRedirected)
 	case fault.Status != 0:
 		http.Error(writer, "injected fault", fault.Status)
 	case chunk == nil:

@@ -37,6 +37,8 @@ type Request struct {
 	From, To int64
 	// ResumeOffset is that of a rows.Query.
 	ResumeOffset int64
+	// MayRedirect lets the worker answer a proof that is not resumed with StatusRedirected.
+	MayRedirect bool
 	// Seed is the CRC-32 that a Checksum continues.
 	Seed uint32
 	// KeyField is that of an EngineQuery.
@@ -83,6 +85,8 @@ func (r Request) GetPath() string {
 		)
 	}
 	switch {
+	case r.MayRedirect:
+		return path + "&" + RedirectParameter + "=true"
 	case r.Kind == RowsProof && r.ResumeOffset != 0:
 		return path + "&" + StartParameter + "=" + strconv.FormatInt(r.ResumeOffset, 10)
 	case r.Kind == Checksum:
@@ -143,6 +147,8 @@ func DecodeRequest(method string, location *url.URL) (request Request, err error
 		return request, fmt.Errorf("%s %d is above %s %d", route.fromName, request.From, route.toName, request.To)
 	case request.Kind == RowsProof && isResumed:
 		request.ResumeOffset = parameters.readInteger(StartParameter, math.MinInt64, math.MaxInt64)
+	case request.Kind == BytesProof || request.Kind == RowsProof:
+		_, request.MayRedirect = parameters.findText(RedirectParameter)
 	case request.Kind == Checksum:
 		request.Seed = uint32(parameters.readInteger(SeedParameter, 0, math.MaxUint32))
 	case request.Kind == EngineQuery:

@@ -41,6 +41,8 @@ const (
 	SeedParameter  = "seed"
 	FromParameter  = "from"
 	ToParameter    = "to"
+	// RedirectParameter is Request.MayRedirect.
+	RedirectParameter = "redirect"
 	// KeyFieldParameter is the dataset's key field, in an engine query. The worker passes it to the engine.
 	KeyFieldParameter = "key_field"
 )
@@ -69,6 +71,9 @@ const (
 	StatusCorrupt    = http.StatusInternalServerError
 	StatusNoEngine   = http.StatusNotImplemented
 )
+
+// StatusRedirected means that another gateway has just requested the same proof, so the caller should ask its owner.
+const StatusRedirected = http.StatusMisdirectedRequest
 
 // GetVersionPath returns the path of a version's bytes.
 func GetVersionPath(version uint64) string {

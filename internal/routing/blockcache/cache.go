@@ -104,6 +104,9 @@ func New(capacity int64) *Cache {
 	return &Cache{capacity: capacity, objects: map[Key]*object{}, values: map[ValueKey]*entry{}}
 }
 
+// GetCapacity returns the argument of New.
+func (c *Cache) GetCapacity() int64 { return c.capacity }
+
 // GetStatistics returns the current totals.
 func (c *Cache) GetStatistics() Statistics {
 	c.mutex.Lock()

@@ -9,6 +9,9 @@ const minCoalescedGap = 8 << 10
 // keyRange is half-open.
 type keyRange struct{ start, end int64 }
 
+// Range is the half-open range [From, To).
+type Range struct{ From, To int64 }
+
 // widenRange returns a range of bytes that contains needed. If needed continues a running fetch or the latest one, the
 // range starts where that ends, and has twice its size, up to maxShareDistance. It requires the mutex.
 func (o *object) widenRange(needed keyRange) keyRange {

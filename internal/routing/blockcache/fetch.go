@@ -62,6 +62,9 @@ func (c *Cache) startFetch(request *Request, needed keyRange) *fetch {
 	c.reservedSize += fetchMemory
 	c.fetchCount++
 	fetched := c.objects[request.Key].widenRange(needed)
+	if extent := request.Extent; extent.From < extent.To {
+		fetched = keyRange{extent.From, extent.To}
+	}
 	f := &fetch{
 		cache: c, object: c.obtainObject(request.Key), source: request.Source, number: c.fetchCount, keyRange: fetched,
 		demand: make(chan struct{}, 1), next: position{key: fetched.start}, reservedSize: fetchMemory,

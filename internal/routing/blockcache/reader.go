@@ -35,6 +35,8 @@ type Request struct {
 	// BytesPerKey is 1 for bytes, and an estimate for rows.
 	BytesPerKey float64
 	Source      Source
+	// Extent, if not empty, contains the range. A miss then fetches all of it.
+	Extent Range
 }
 
 // Reader is the Stream of a Request. It is not safe for concurrent use, and must be closed.

@@ -88,7 +88,7 @@ func (s *Selector) isCongested() bool {
 // isStillListed reports whether the worker is known to be listed for the version now.
 func (r *Read) isStillListed(id uint32) bool {
 	chunk := r.selector.Snapshot().Version(r.request.Chunk.Version)
-	return !r.request.Stale && chunk != nil && slices.Contains(chunk.Replicas, id)
+	return !r.request.Stale && !r.request.IsUnconfirmed && chunk != nil && slices.Contains(chunk.Replicas, id)
 }
 
 // RecordUnansweredRead starts test reads and an audit of the worker, with the next report. Hedges hide

@@ -329,7 +329,10 @@ func (r *Read) recordFailure(entry *candidate, outcome Outcome, elapsed, now tim
 	switch outcome {
 	case InvalidProof:
 		entry.state = candidateExcluded
-		r.selector.recordFault(entry.worker.ID, r.request.Chunk.Version, pb.WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF, now)
+		if !r.request.IsUnconfirmed {
+			const kind = pb.WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF
+			r.selector.recordFault(entry.worker.ID, r.request.Chunk.Version, kind, now)
+		}
 		return
 	case Missing, Rejected:
 		entry.state = candidateExcluded

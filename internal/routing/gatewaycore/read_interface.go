@@ -88,6 +88,8 @@ type ReadRequest struct {
 	Engine bool
 	// Stale marks a stale query, whose replicas may rightly have been deleted.
 	Stale bool
+	// IsUnconfirmed means that Chunk is another gateway's claim, so that an invalid proof is no fault of the worker.
+	IsUnconfirmed bool
 	// IsAnswerStarted, if not nil, is true once the client has a byte of the query's answer. A failure then
 	// aborts that answer, so the read waits longer for an overloaded replica.
 	IsAnswerStarted *atomic.Bool

@@ -81,7 +81,7 @@ func Handshake(ctx context.Context, plain net.Conn, target Target, config *tls.C
 	c, connectedAt := &Connection{socket: countingSocket{Conn: socket.Wrap(plain)}, plain: plain}, time.Now()
 	if target.IsShort {
 		config = config.Clone()
-		config.NextProtos = []string{frames.Protocol, "http/1.1"}
+		config.NextProtos = []string{frames.RedirectProtocol, frames.Protocol, "http/1.1"}
 	}
 	c.secured = tls.Client(&c.socket, config)
 	if err := c.secured.HandshakeContext(ctx); err != nil {
@@ -90,8 +90,9 @@ func Handshake(ctx context.Context, plain net.Conn, target Target, config *tls.C
 	}
 	c.handshakeDuration = time.Since(connectedAt)
 	c.roundTrip = c.getRoundTrip()
-	if c.secured.ConnectionState().NegotiatedProtocol == frames.Protocol {
+	if protocol := c.secured.ConnectionState().NegotiatedProtocol; frames.IsProtocol(protocol) {
 		c.multiplexer = newMultiplexer(c.secured)
+		c.multiplexer.hasRedirects = protocol == frames.RedirectProtocol
 		socket.SetAcknowledgementTimeout(c.plain, acknowledgementTimeout)
 	}
 	return c, nil

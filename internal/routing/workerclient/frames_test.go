@@ -169,7 +169,7 @@ func TestInvalidAnswerEndsTheConnection(t *testing.T) {
 	} {
 		f := startFrames(t, func(server *http.Server) {
 			frames.Register(server, nil)
-			server.TLSNextProto[frames.Protocol] = func(_ *http.Server, connection *tls.Conn, _ http.Handler) {
+			server.TLSNextProto[frames.RedirectProtocol] = func(_ *http.Server, connection *tls.Conn, _ http.Handler) {
 				_, _ = io.CopyN(io.Discard, connection, frames.RequestSize)
 				_, _ = io.WriteString(connection, answer)
 				_, _ = io.Copy(io.Discard, connection)

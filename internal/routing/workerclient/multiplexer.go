@@ -17,6 +17,8 @@ var abandonedCall = new(call)
 // multiplexer is the gateway's end of a connection of package frames. The pool's mutex may be held around its own.
 type multiplexer struct {
 	writer frames.Writer
+	// hasRedirects means that the worker has accepted frames.RedirectProtocol.
+	hasRedirects bool
 
 	mutex     sync.Mutex
 	calls     [frames.SlotCount]*call
@@ -59,6 +61,7 @@ func (m *multiplexer) hasCalls() bool {
 func (m *multiplexer) sendRequest(slot uint8, request workerapi.Request) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	request.MayRedirect = request.MayRedirect && m.hasRedirects
 	m.unsent = frames.AppendRequest(m.unsent, slot, request)
 	m.flushRequests()
 }

@@ -32,6 +32,7 @@ type gatewayTable struct {
 type gatewayTracker struct {
 	name, site        string
 	relayAddress      string
+	ownerAddress      string
 	sequence, applied uint64
 	// startNumber was a silence timeout old when the process first reported, without a snapshot.
 	// It starts on a number that is committed after that report, and so serves nothing older.
@@ -128,6 +129,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	}
 	l.gateways.removeSilentRead(report)
 	tracker.site, tracker.relayAddress = nodeprotocol.TruncateMessage(report.GetSite()), parseRelayAddress(report.GetRelayAddress())
+	tracker.ownerAddress = parseRelayAddress(report.GetOwnerAddress())
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported, tracker.transferNumber, tracker.oldestReadable = true, report.GetTransferNumber(), report.GetOldestReadable()
 	l.observeGatewayLease(tracker, report.GetBarrierRequested(), now)

@@ -9,10 +9,14 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file passes the list of relays from the gateways' reports, through barriers, to the nodes that need it.
+// This file passes the lists of relays and owners from the gateways' reports, through barriers, to the nodes that need it.
 
-// maxRelayCount bounds a barrier.
-const maxRelayCount = 256
+const (
+	// maxRelayCount bounds a barrier.
+	maxRelayCount = 256
+	// maxOwnersPerSite bounds the connections of each gateway to owners of hot blocks.
+	maxOwnersPerSite = 16
+)
 
 // parseRelayAddress returns "" unless address is a host:port.
 func parseRelayAddress(address string) string {
@@ -22,30 +26,41 @@ func parseRelayAddress(address string) string {
 	return address
 }
 
-// listRelays returns nil if there is none. It keeps the entries of the gateways that have yet to report in this term.
+// listRelays returns nil if there is neither a relay nor an owner.
 func (l *leader) listRelays() *pb.RelayList {
-	var relays []*pb.Relay
+	relays := l.listAddresses(l.core.relays.GetRelays(), func(g *gatewayTracker) string { return g.relayAddress })
+	owners := l.listAddresses(l.core.relays.GetOwners(), func(g *gatewayTracker) string { return g.ownerAddress })
+	countsBySite := map[string]int{}
+	owners = slices.DeleteFunc(owners, func(owner *pb.Relay) bool {
+		countsBySite[owner.GetSite()]++
+		return countsBySite[owner.GetSite()] > maxOwnersPerSite
+	})
+	if len(relays)+len(owners) == 0 {
+		return nil
+	}
+	return &pb.RelayList{Relays: relays[:min(len(relays), maxRelayCount)], Owners: owners[:min(len(owners), maxRelayCount)]}
+}
+
+// listAddresses sorts by address. It keeps the previous entries of the gateways that have yet to report in this term.
+func (l *leader) listAddresses(previous []*pb.Relay, getAddress func(*gatewayTracker) string) (entries []*pb.Relay) {
 	for _, gateway := range l.gateways.listProcesses() {
-		if gateway.relayAddress != "" {
-			relays = append(relays, &pb.Relay{Name: gateway.name, Address: gateway.relayAddress, Site: gateway.site})
+		if address := getAddress(gateway); address != "" {
+			entries = append(entries, &pb.Relay{Name: gateway.name, Address: address, Site: gateway.site})
 		}
-		for _, relay := range l.core.relays.GetRelays() {
-			if !gateway.hasReported && relay.GetName() == gateway.name {
-				relays = append(relays, relay)
+		for _, entry := range previous {
+			if !gateway.hasReported && entry.GetName() == gateway.name {
+				entries = append(entries, entry)
 			}
 		}
 	}
-	if len(relays) == 0 {
-		return nil
-	}
-	slices.SortStableFunc(relays, func(a, b *pb.Relay) int { return cmp.Compare(a.GetAddress(), b.GetAddress()) })
-	relays = slices.CompactFunc(relays, func(a, b *pb.Relay) bool { return a.GetAddress() == b.GetAddress() })
-	return &pb.RelayList{Relays: relays[:min(len(relays), maxRelayCount)]}
+	slices.SortStableFunc(entries, func(a, b *pb.Relay) int { return cmp.Compare(a.GetAddress(), b.GetAddress()) })
+	return slices.CompactFunc(entries, func(a, b *pb.Relay) bool { return a.GetAddress() == b.GetAddress() })
 }
 
 // observeRelays takes the list of a periodic barrier.
 func (c *Core) observeRelays(list *pb.RelayList) {
-	if c.relays == nil || !nodeprotocol.AreRelaysEqual(c.relays.GetRelays(), list.GetRelays()) {
+	if c.relays == nil || !nodeprotocol.AreRelaysEqual(c.relays.GetRelays(), list.GetRelays()) ||
+		!nodeprotocol.AreRelaysEqual(c.relays.GetOwners(), list.GetOwners()) {
 		c.relays = cmp.Or(list, &pb.RelayList{})
 	}
 }

@@ -22,7 +22,9 @@ import (
 
 // The constants of the wire format.
 const (
-	Protocol         = "chunksched-frames/1"
+	Protocol = "chunksched-frames/1"
+	// RedirectProtocol is Protocol with redirectFlag.
+	RedirectProtocol = "chunksched-frames/2"
 	SlotCount        = 128
 	MaxBodySize      = 64 << 10
 	RequestSize      = 34
@@ -30,9 +32,19 @@ const (
 	StatusTooLong    = http.StatusRequestEntityTooLarge
 )
 
+// IsProtocol reports whether the result of ALPN is a version of this package's protocol.
+func IsProtocol(name string) bool { return name == Protocol || name == RedirectProtocol }
+
+// redirectFlag, in the kind, is workerapi.Request.MayRedirect.
+const redirectFlag = 0x80
+
 // AppendRequest encodes a cancellation if request is the zero value.
 func AppendRequest(output []byte, slot uint8, request workerapi.Request) []byte {
-	output = append(output, slot, byte(request.Kind))
+	kind := byte(request.Kind)
+	if request.MayRedirect {
+		kind |= redirectFlag
+	}
+	output = append(output, slot, kind)
 	for _, value := range [...]uint64{request.Version, uint64(request.From), uint64(request.To), uint64(request.ResumeOffset)} {
 		output = binary.BigEndian.AppendUint64(output, value)
 	}
@@ -42,8 +54,9 @@ func AppendRequest(output []byte, slot uint8, request workerapi.Request) []byte 
 func decodeRequest(data []byte) (slot uint8, request workerapi.Request, isValid bool) {
 	decode := binary.BigEndian.Uint64
 	request = workerapi.Request{
-		Kind: workerapi.RequestKind(data[1]), Version: decode(data[2:]),
-		From: int64(decode(data[10:])), To: int64(decode(data[18:])), ResumeOffset: int64(decode(data[26:])),
+		Kind: workerapi.RequestKind(data[1] &^ redirectFlag), MayRedirect: data[1]&redirectFlag != 0,
+		Version: decode(data[2:]),
+		From:    int64(decode(data[10:])), To: int64(decode(data[18:])), ResumeOffset: int64(decode(data[26:])),
 	}
 	return data[0], request, data[0] < SlotCount && request.Kind <= workerapi.RowsProof
 }

@@ -32,7 +32,7 @@ type InlineFunc func(output []byte, request workerapi.Request) (extended []byte,
 func Register(server *http.Server, accept func(*tls.Conn) InlineFunc) {
 	serverCtx, stopServing := context.WithCancel(context.Background())
 	server.RegisterOnShutdown(stopServing)
-	server.TLSConfig.NextProtos = append([]string{Protocol}, server.TLSConfig.NextProtos...)
+	server.TLSConfig.NextProtos = append([]string{RedirectProtocol, Protocol}, server.TLSConfig.NextProtos...)
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){Protocol: func(_ *http.Server, secured *tls.Conn, handler http.Handler) {
 		c := &serverConnection{server: server, handler: handler, state: secured.ConnectionState(), writer: Writer{Connection: secured, Timeout: answerWriteTimeout}}
 		if accept != nil {
@@ -45,6 +45,7 @@ func Register(server *http.Server, accept func(*tls.Conn) InlineFunc) {
 		context.AfterFunc(ctx, func() { _ = secured.NetConn().Close() })
 		c.readRequests(ctx)
 	}}
+	server.TLSNextProto[RedirectProtocol] = server.TLSNextProto[Protocol]
 }
 
 type serverConnection struct {

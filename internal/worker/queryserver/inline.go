@@ -14,6 +14,9 @@ func (s *Server) NewInlineFunc(gatewayName string, secured *tls.Conn) frames.Inl
 	gateway := getGatewayID(gatewayName, new(secured.ConnectionState()))
 	connection, _ := secured.NetConn().(*socket.Conn)
 	return func(output []byte, request workerapi.Request) ([]byte, bool) {
+		if s.recentProofs.mustRedirect(request, gateway, s.getUptime()) {
+			return nil, false
+		}
 		extended, isAnswered := s.AnswerInline(output, request)
 		if isAnswered {
 			s.uplink.recordWrite(connection, backlogEntry{gateway, int64(len(extended) - len(output)), true}, 0)

@@ -54,6 +54,7 @@ type Server struct {
 	responses     responseTable
 	checksums     *checksumTable
 	scans         *scanTable
+	recentProofs  recentProofs
 	startedAt     time.Time
 }
 
@@ -114,7 +115,7 @@ func (s *Server) recordFailure(version uint64, err error) {
 	if errors.Is(err, chunkstore.ErrCorrupt) && s.config.OnCorrupt != nil {
 		s.config.OnCorrupt(version, err)
 	}
-	if !errors.Is(err, errTooLong) {
+	if !errors.Is(err, errTooLong) && !errors.Is(err, errRedirected) {
 		s.counters.failures.Add(1)
 	}
 }
@@ -127,6 +128,9 @@ func (s *Server) serveRequest(response *response, decoded workerapi.Request) err
 	}
 	if response.isGateway() {
 		response.gateway = getGatewayID(response.caller.Name, request.TLS)
+	}
+	if s.recentProofs.mustRedirect(decoded, response.gateway, s.getUptime()) {
+		return errRedirected
 	}
 	response.isEngineQuery = decoded.Kind == workerapi.EngineQuery
 	response.mayBeTestRead = decoded.Kind == workerapi.Scan ||

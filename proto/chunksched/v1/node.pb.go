@@ -3376,6 +3376,8 @@ type GatewayReport struct {
 	TransferNumber uint64 `protobuf:"varint,180,opt,name=transfer_number,json=transferNumber,proto3" json:"transfer_number,omitempty"`
 	// The host:port at which the gateway relays, or empty.
 	RelayAddress string `protobuf:"bytes,210,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
+	// The host:port at which it can own hot blocks, or empty.
+	OwnerAddress string `protobuf:"bytes,211,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
 	// Its queries may read the versions that were replaced after this snapshot, now or later. Zero if it has no snapshot, and from v0.4.0.
 	OldestReadable uint64 `protobuf:"varint,520,opt,name=oldest_readable,json=oldestReadable,proto3" json:"oldest_readable,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -3520,6 +3522,13 @@ func (x *GatewayReport) GetTransferNumber() uint64 {
 func (x *GatewayReport) GetRelayAddress() string {
 	if x != nil {
 		return x.RelayAddress
+	}
+	return ""
+}
+
+func (x *GatewayReport) GetOwnerAddress() string {
+	if x != nil {
+		return x.OwnerAddress
 	}
 	return ""
 }
@@ -5698,7 +5707,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aholders\x18\x03 \x03(\rR\aholders\"=\n" +
 	"\x0eUpdateFragment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xe0\x06\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x86\a\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -5716,7 +5725,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12G\n" +
 	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReads\x12(\n" +
 	"\x0ftransfer_number\x18\xb4\x01 \x01(\x04R\x0etransferNumber\x12$\n" +
-	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\x12(\n" +
+	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\x12$\n" +
+	"\rowner_address\x18\xd3\x01 \x01(\tR\fownerAddress\x12(\n" +
 	"\x0foldest_readable\x18\x88\x04 \x01(\x04R\x0eoldestReadableJ\x04\b\a\x10\bJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x11\x10\x12J\x06\b\xbe\x01\x10\xbf\x01J\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"\xa8\x01\n" +
 	"\fVersionReads\x12\x18\n" +

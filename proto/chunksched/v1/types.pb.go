@@ -1805,8 +1805,10 @@ func (x *Relay) GetSite() string {
 
 // RelayList holds the relays in contact, sorted by address.
 type RelayList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Relays        []*Relay               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Relays []*Relay               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	// The gateways through which those of the same site fetch hot blocks, likewise. They need not be relays.
+	Owners        []*Relay `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1844,6 +1846,13 @@ func (*RelayList) Descriptor() ([]byte, []int) {
 func (x *RelayList) GetRelays() []*Relay {
 	if x != nil {
 		return x.Relays
+	}
+	return nil
+}
+
+func (x *RelayList) GetOwners() []*Relay {
+	if x != nil {
+		return x.Owners
 	}
 	return nil
 }
@@ -3105,9 +3114,10 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05Relay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\"9\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"g\n" +
 	"\tRelayList\x12,\n" +
-	"\x06relays\x18\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\"\xc3\a\n" +
+	"\x06relays\x18\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\x12,\n" +
+	"\x06owners\x18\x02 \x03(\v2\x14.chunksched.v1.RelayR\x06owners\"\xc3\a\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
@@ -3363,22 +3373,23 @@ var file_chunksched_v1_types_proto_depIdxs = []int32{
 	21, // 15: chunksched.v1.WorkerStatus.route:type_name -> chunksched.v1.WorkerRoute
 	22, // 16: chunksched.v1.WorkerRoute.relays:type_name -> chunksched.v1.Relay
 	22, // 17: chunksched.v1.RelayList.relays:type_name -> chunksched.v1.Relay
-	13, // 18: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
-	10, // 19: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
-	6,  // 20: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
-	25, // 21: chunksched.v1.ChangeRequest.writer:type_name -> chunksched.v1.WriterCall
-	27, // 22: chunksched.v1.Writer.stop:type_name -> chunksched.v1.WriterStop
-	7,  // 23: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
-	6,  // 24: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
-	10, // 25: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
-	29, // 26: chunksched.v1.Change.timeline:type_name -> chunksched.v1.ChangePhase
-	8,  // 27: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
-	10, // 28: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 18: chunksched.v1.RelayList.owners:type_name -> chunksched.v1.Relay
+	13, // 19: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
+	10, // 20: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
+	6,  // 21: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
+	25, // 22: chunksched.v1.ChangeRequest.writer:type_name -> chunksched.v1.WriterCall
+	27, // 23: chunksched.v1.Writer.stop:type_name -> chunksched.v1.WriterStop
+	7,  // 24: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
+	6,  // 25: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
+	10, // 26: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
+	29, // 27: chunksched.v1.Change.timeline:type_name -> chunksched.v1.ChangePhase
+	8,  // 28: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
+	10, // 29: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_types_proto_init() }

@@ -38,5 +38,5 @@ func (h *frameHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 }
 
 func isFrame(request *http.Request) bool {
-	return request.TLS != nil && request.TLS.NegotiatedProtocol == frames.Protocol
+	return request.TLS != nil && frames.IsProtocol(request.TLS.NegotiatedProtocol)
 }

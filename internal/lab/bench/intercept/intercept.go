@@ -84,7 +84,7 @@ func (i *Interceptor) serveConnection(callerSocket, workerSocket net.Conn, worke
 		}
 		return http.ReadResponse(responses, request)
 	}
-	if downstream.ConnectionState().NegotiatedProtocol == frames.Protocol {
+	if frames.IsProtocol(downstream.ConnectionState().NegotiatedProtocol) {
 		server.TLSNextProto[frames.Protocol](server, downstream, &frameHandler{caller: caller, answer: answer, forward: forward, closeConnections: cancel})
 		return nil
 	}
