@@ -90,6 +90,7 @@ type Query struct {
 
 	// explains replaces the rows by an Explanation.
 	explains bool
+	isArrow  bool
 	// metadata, if not nil, replaces the request for rows.
 	metadata *metadataRequest
 }
@@ -141,6 +142,8 @@ type Answer struct {
 	unread bytes.Buffer
 	// needsEndMarker means that the gateway has announced one.
 	needsEndMarker bool
+	// isArrow means that the body has neither lines nor markers.
+	isArrow bool
 	// isInsideRow means that the last byte read is no line feed.
 	isInsideRow bool
 	// err is returned by every further Read.
@@ -172,14 +175,14 @@ func (a *Answer) readUntilDocument(buffer []byte) (int, error) {
 	defer stallTimer.Stop()
 	source := io.MultiReader(&a.unread, a.body)
 	length, err := source.Read(buffer)
-	if index := bytes.IndexByte(buffer[:length], problemSeparator); index >= 0 {
+	if index := bytes.IndexByte(buffer[:length], problemSeparator); index >= 0 && !a.isArrow {
 		a.unread = *bytes.NewBuffer(slices.Concat(buffer[index+1:length], a.unread.Bytes()))
 		return index, a.readDocument()
 	}
 	if !stallTimer.Stop() {
 		err = fmt.Errorf("the gateway has sent nothing for %s", a.stallTimeout)
 	}
-	if length > 0 {
+	if length > 0 && !a.isArrow {
 		a.isInsideRow = buffer[length-1] != '\n'
 	}
 	isEnd := err == io.EOF //nolint:errorlint // A wrapped EOF is a broken connection, not the end of the answer.
@@ -344,6 +347,7 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 	if problem == nil {
 		stallTimeout := headerTimer.getFactor() * stallTimeoutFactor * c.config.AttemptTimeout
 		result.answer = &Answer{Snapshot: snapshot, Stale: result.isStale, body: response.Body, cancel: cancel, stallTimeout: stallTimeout}
+		result.answer.isArrow = query.isArrow
 		result.answer.needsEndMarker = response.Header.Get(endMarkerHeader) == "true"
 		return result
 	}
@@ -400,6 +404,9 @@ func (q Query) buildURL(gateway string) string {
 	}
 	if q.explains {
 		parameters.Set("explain", "true")
+	}
+	if q.isArrow {
+		parameters.Set("format", "arrow")
 	}
 	parameters["where"] = q.Where
 	suffix := "/rows"

@@ -37,7 +37,7 @@ func (c *Client) startHeaderTimer(ctx context.Context, gatewayIndex int, query Q
 	t := &headerTimer{timeout: timeout}
 	t.isScan.Store(
 		query.Table != "" || len(query.Where) > 0 || len(query.Fields) > 0 || query.Alternatives != nil ||
-			query.explains,
+			query.explains || query.isArrow,
 	)
 	if query.metadata != nil {
 		t.timeout += query.metadata.wait

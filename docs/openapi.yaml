@@ -193,6 +193,7 @@ paths:
         - {name: allow_unknown_fields, in: query, description: "Accept a field that no row of JSON Lines in the key range has, to resume an answer.", schema: {type: boolean, default: false}}
         - {name: limit, in: query, description: "End after this many rows, and the other rows of the last one's key.", schema: {type: integer, minimum: 1}}
         - {name: explain, in: query, description: "Run the query, and answer with what that took instead of the rows.", schema: {type: boolean, default: false}}
+        - {name: format, in: query, description: "arrow gives an Arrow IPC stream, and needs Parquet.", schema: {type: string, enum: [jsonl, arrow], default: jsonl}}
         - &progress
           name: Chunksched-Progress
           in: header
@@ -218,6 +219,7 @@ paths:
             Chunksched-Worker: {$ref: "#/components/headers/Worker"}
           content:
             application/x-ndjson: {}
+            application/vnd.apache.arrow.stream: {}
             application/json:
               schema: {$ref: "#/components/schemas/Explanation"}
         default: {$ref: "#/components/responses/Problem"}
@@ -486,6 +488,8 @@ components:
             - not_rows
             - unsupported_data
             - scan_limit
+            - no_schema
+            - schema_changed
             - too_many_queries
             - gateway_overloaded
             - internal

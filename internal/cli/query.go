@@ -19,7 +19,8 @@ import (
 const (
 	rowBufferSize = 64 << 10
 	// incompleteLine is a line that is not valid JSON.
-	incompleteLine = "!incomplete answer\n"
+	incompleteLine  = "!incomplete answer\n"
+	laterRowsFormat = "later rows, if any: --from %d --snapshot %d"
 )
 
 func newQueryCommand() *cobra.Command {
@@ -29,7 +30,10 @@ func newQueryCommand() *cobra.Command {
 		Long: `Print the rows with keys in [A, B) as JSON Lines, from one snapshot. The bounds
 default to those of the dataset. If the answer is incomplete, the exit status is 1 and
 the last line is not valid JSON. With --json, print one object with the fields
-snapshot, stale and rows, and with --limit also next_key.`,
+snapshot, stale and rows, and with --limit also next_key.
+
+--output keeps the types of Parquet. It resumes an answer that breaks off, and replaces
+the file only once that is complete.`,
 		Example: `  chunksched query blocks --from 7000 --to 7010
   chunksched query chain --table logs --where address:0x1f98,0xa0b8 --fields block_number,data
   chunksched query blocks --from 0 --to 100 --gateway https://gateway.example.org`,
@@ -68,6 +72,8 @@ snapshot, stale and rows, and with --limit also next_key.`,
 		false,
 		"run the query, and print the chunks, bytes and round trips of each path instead of the rows",
 	)
+	outputPath := command.Flags().String("output", "", "write the rows of Parquet chunks to `FILE.parquet`")
+	command.MarkFlagsMutuallyExclusive("output", "explain")
 	fieldLists := command.Flags().StringArray("fields", nil, "print only the fields `NAME[,NAME...]`; repeatable")
 	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -97,23 +103,33 @@ snapshot, stale and rows, and with --limit also next_key.`,
 		if *explains {
 			return explainQuery(command, gatewayClient, query, *asJSON)
 		}
+		if command.Flags().Changed("output") {
+			return exportParquet(command, gatewayClient, query, *outputPath, *asJSON)
+		}
 		answer, err := gatewayClient.QueryRows(command.Context(), query)
 		if err != nil {
 			return err
 		}
 		defer answer.Close()
-		if answer.Stale {
-			command.PrintErrf("warning: the gateway is out of contact with the schedulers, and snapshot %d may be out of date\n", answer.Snapshot)
-		}
+		warnIfStale(command, answer.Stale, answer.Snapshot)
 		if err := writeAnswer(command.OutOrStdout(), answer, *asJSON); err != nil {
 			return err
 		}
 		if nextKey, isKnown := answer.NextKey(); isKnown && !*asJSON {
-			command.PrintErrf("later rows, if any: --from %d --snapshot %d\n", nextKey, answer.Snapshot)
+			command.PrintErrf(laterRowsFormat+"\n", nextKey, answer.Snapshot)
 		}
 		return nil
 	}
 	return command
+}
+
+func warnIfStale(command *cobra.Command, isStale bool, snapshot uint64) {
+	if isStale {
+		command.PrintErrf(
+			"warning: the gateway is out of contact with the schedulers, and snapshot %d may be out of date\n",
+			snapshot,
+		)
+	}
 }
 
 func explainQuery(command *cobra.Command, gatewayClient *client.Client, query client.Query, asJSON bool) error {

@@ -72,6 +72,12 @@ func (x *explanation) countRows(rows []byte, _ bool) error {
 	return nil
 }
 
+// countBytes replaces the sending of an Arrow stream.
+func (x *explanation) countBytes(data []byte) error {
+	x.update(func() { x.Size += len(data) })
+	return nil
+}
+
 func (x *explanation) recordRead(requestCount, size int) {
 	x.update(func() {
 		x.Pages.RequestCount, x.Pages.Size = x.Pages.RequestCount+int64(requestCount), x.Pages.Size+int64(size)

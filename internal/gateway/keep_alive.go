@@ -22,6 +22,8 @@ type keepAlive struct {
 	// interval is zero unless the client has requested markers, and after stopKeepAlive.
 	interval time.Duration
 	timer    *time.Timer
+	// marker, if not nil, replaces keepAliveMarker, and needs no end marker. It is set before the first write.
+	marker []byte
 }
 
 func (e *exchange) parseKeepAliveHeader() error {
@@ -40,7 +42,7 @@ func (e *exchange) parseKeepAliveHeader() error {
 // scheduleKeepAlive requires the mutex, and follows each write.
 func (e *exchange) scheduleKeepAlive() {
 	switch state := &e.keepAlive; {
-	case state.interval == 0 || !e.needsEndMarker:
+	case state.interval == 0 || !e.needsEndMarker && state.marker == nil:
 	case state.timer == nil:
 		state.timer = time.AfterFunc(state.interval, e.sendKeepAlive)
 	default:
@@ -57,6 +59,9 @@ func (e *exchange) sendKeepAlive() {
 		return
 	}
 	data, err := keepAliveMarker, error(nil)
+	if e.keepAlive.marker != nil {
+		data = e.keepAlive.marker
+	}
 	if e.compressor != nil {
 		data, err = e.compressor.compress(nil, data)
 	}

@@ -21,6 +21,7 @@ const (
 	tableParameter              = "table"
 	whereParameter              = "where"
 	fieldsParameter             = "fields"
+	formatParameter             = "format"
 	explainParameter            = "explain"
 	waitParameter               = "wait"
 	cursorParameter             = "cursor"
@@ -33,7 +34,7 @@ const (
 var commonParameters = []string{minSnapshotParameter, allowStaleParameter}
 
 var rowsParameters = []string{
-	whereParameter, fieldsParameter, allowUnknownFieldsParameter, limitParameter, explainParameter,
+	whereParameter, fieldsParameter, allowUnknownFieldsParameter, limitParameter, explainParameter, formatParameter,
 	snapshotParameter, tableParameter, fromParameter, toParameter, allowGapsParameter,
 }
 

@@ -41,6 +41,8 @@ const (
 	codeRangeNotSatisfiable code = "range_not_satisfiable"
 	codeNotRows             code = "not_rows"
 	codeUnsupportedData     code = "unsupported_data"
+	codeNoSchema            code = "no_schema"
+	codeSchemaChanged       code = "schema_changed"
 	codeScanLimit           code = "scan_limit"
 	codeTooManyQueries      code = "too_many_queries"
 	codeInternal            code = "internal"
@@ -84,6 +86,8 @@ var statusByCode = map[code]int{
 	codeRangeNotSatisfiable: http.StatusRequestedRangeNotSatisfiable,
 	codeNotRows:             http.StatusUnprocessableEntity,
 	codeUnsupportedData:     http.StatusUnprocessableEntity,
+	codeNoSchema:            http.StatusUnprocessableEntity,
+	codeSchemaChanged:       http.StatusUnprocessableEntity,
 	codeScanLimit:           http.StatusUnprocessableEntity,
 	codeTooManyQueries:      http.StatusTooManyRequests,
 	codeInternal:            http.StatusInternalServerError,
@@ -118,6 +122,7 @@ var codeByError = map[error]code{
 	scan.ErrUnknownField:     codeUnknownField,
 	scan.ErrWrongType:        codeWrongType,
 	scan.ErrUnsupported:      codeUnsupportedData,
+	scan.ErrNoSchema:         codeNoSchema,
 	scan.ErrLimit:            codeScanLimit,
 	scan.ErrNoMemory:         codeTooManyQueries,
 	format.ErrInvalidZip:     codeUnsupportedData,

@@ -28,6 +28,7 @@ type rowsQuery struct {
 	// limit is zero if there is none.
 	limit           int64
 	reportsProgress bool
+	isArrow         bool
 	// nextKey is that of the end marker, or nil.
 	nextKey *int64
 	// explanation is nil unless it replaces the rows.
@@ -63,10 +64,13 @@ func (q *rowsQuery) parseOptions() (err error) {
 			return newProblem(codeInvalidParameter, "invalid limit %q: expected a positive integer", text)
 		}
 	}
+	if q.isArrow, err = q.parseFormat(); err != nil {
+		return err
+	}
 	explains, err := q.parseBoolean(explainParameter, false)
 	if explains {
 		q.explanation = &explanation{}
-	} else if q.request.Method != http.MethodHead {
+	} else if q.request.Method != http.MethodHead && !q.isArrow {
 		q.reportsProgress = q.request.Header.Get(progressHeader) == "true"
 		q.needsEndMarker = q.reportsProgress || q.request.Header.Get(endMarkerHeader) == "true"
 	}

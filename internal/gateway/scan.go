@@ -25,7 +25,7 @@ var repeatableCodes = []code{codeUnknownField, codeWrongType, codeUnknownTable, 
 
 func (q *rowsQuery) needsScan() bool {
 	return slices.ContainsFunc([]string{whereParameter, fieldsParameter, tableParameter, limitParameter}, q.parameters.Has) ||
-		q.body.where != nil || q.body.fields != nil || q.reportsProgress || q.explanation != nil
+		q.body.where != nil || q.body.fields != nil || q.reportsProgress || q.explanation != nil || q.isArrow
 }
 
 func (q *rowsQuery) parseFilter() (filter scan.Filter, err error) {
@@ -77,7 +77,9 @@ func (q *rowsQuery) scanRows(dataset *router.Dataset, keys keyRange) error {
 		}
 		estimatedSize, chunkCount = estimatedSize+estimateRowsSize(chunk, keys), chunkCount+1
 	}
-	e.describeRows()
+	if e.describeRows(); q.isArrow {
+		e.writer.Header()["Content-Type"] = arrowContentType
+	}
 	if e.request.Method == http.MethodHead {
 		return nil
 	}
@@ -135,14 +137,19 @@ func (q *rowsQuery) scanRows(dataset *router.Dataset, keys keyRange) error {
 	if scanner != nil {
 		request.IndexedChunkCount = chunkCount
 	}
-	q.setOutput(&request)
-	if err = scan.Run(e.request.Context(), request); err == nil && q.explanation != nil {
+	if q.isArrow {
+		err = q.runArrowScan(request)
+	} else {
+		q.setOutput(&request)
+		err = scan.Run(e.request.Context(), request)
+	}
+	if err == nil && q.explanation != nil {
 		if scanner != nil {
 			q.explanation.Index.RequestCount, q.explanation.Index.Size = scanner.GetTraffic()
 		}
 		return e.writeJSON(q.explanation)
 	}
-	if err != nil && e.headerSent {
+	if err != nil && e.headerSent && !q.isArrow {
 		if failure := convertError(err); slices.Contains(repeatableCodes, failure.Code) {
 			// Without a line feed, the answer still ends inside a row.
 			document := failure.encode()

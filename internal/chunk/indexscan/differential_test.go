@@ -103,10 +103,11 @@ func TestEveryParquetTypeGivesTheSameBytesWithAnIndex(t *testing.T) {
 					names = append(names, strconv.Quote(name))
 				}
 				field := strings.Join(names, ".")
-				casesByField[field] = append(
-					casesByField[field],
-					scanCase{scan.Filter{Conditions: conditions, Fields: current.Fields}, current.From, current.To},
-				)
+				filter := scan.Filter{Conditions: conditions, Fields: current.Fields}
+				casesByField[field] = append(casesByField[field], scanCase{filter, current.From, current.To, false})
+				if strings.HasSuffix(path, ".parquet.cases") {
+					casesByField[field] = append(casesByField[field], scanCase{filter, current.From, current.To, true})
+				}
 			}
 			for fields := range slices.Chunk(slices.Sorted(maps.Keys(casesByField)), index.MaxIndexCount) {
 				chunk := newChunk(t, readFile(t, strings.TrimSuffix(path, ".cases")), fields...)

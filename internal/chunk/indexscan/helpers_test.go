@@ -147,12 +147,32 @@ func (c *storedChunk) openTable(context.Context) (scan.Source, error) {
 type scanCase struct {
 	scan.Filter
 	From, To int64
+	// isTyped replaces the JSON by a description of the schemas and the typed rows.
+	isTyped bool
 }
+
+// typedRecorder implements scan.TypedOutput.
+type typedRecorder struct {
+	*strings.Builder
+	schema string
+}
+
+func (r *typedRecorder) SetSchema(schema *scan.Type) bool {
+	if text := fmt.Sprintln(*schema); text != r.schema {
+		r.schema = text
+		r.WriteString(text)
+	}
+	return true
+}
+
+func (r *typedRecorder) AppendRow(row []byte) (int, error) { return r.Write(row) }
+func (r *typedRecorder) Flush(*int64) error                { return nil }
 
 func parseCase(t testing.TB, where, fields string) scanCase {
 	conditions, err := scan.ParseConditions(strings.Fields(where))
 	require.NoError(t, err)
-	return scanCase{scan.Filter{Conditions: conditions, Fields: strings.Fields(fields)}, math.MinInt64, math.MaxInt64}
+	filter := scan.Filter{Conditions: conditions, Fields: strings.Fields(fields)}
+	return scanCase{Filter: filter, From: math.MinInt64, To: math.MaxInt64}
 }
 
 // runScan reads pages if scanIndex is nil.
@@ -171,6 +191,9 @@ func runScan(
 		KeyField:  "key",
 	}
 	request.Write = func(rows []byte, _ bool) error { output.Write(rows); return nil }
+	if current.isTyped {
+		request.Typed = &typedRecorder{Builder: &output}
+	}
 	query := NewQuery(tableName, "key", current.Filter)
 	var inputs []scan.Chunk
 	for _, chunk := range chunks {
@@ -180,6 +203,12 @@ func runScan(
 		input := scan.Chunk{Start: chunk.start, End: chunk.end, Open: chunk.openTable}
 		if scanIndex != nil {
 			request.IndexedChunkCount++
+			if formerCount := chunk.pagesCount.Load(); current.isTyped {
+				input.Open = func(ctx context.Context) (scan.Source, error) {
+					assert.Greater(t, chunk.pagesCount.Load(), formerCount, "only the types have needed the pages")
+					return chunk.openTable(ctx)
+				}
+			}
 			input.ScanIndex = func(_ context.Context, request scan.IndexRequest) (scan.IndexAnswer, error) {
 				return scanIndex(chunk, query, request)
 			}

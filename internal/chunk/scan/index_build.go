@@ -85,19 +85,29 @@ func BuildIndex(
 	if !source.IsParquet {
 		header.Fields = whole.fields.describeFields(int64(rowCount))
 	}
-	header.Fields = truncateDescriptions(header.Fields)
+	truncateDescriptions(header)
 	return index.Build(header, whole.Table)
 }
 
-// truncateDescriptions returns the longest prefix of described within maxHeaderFieldsSize.
-func truncateDescriptions(described []*pb.TableField) []*pb.TableField {
-	size := 0
-	for number, description := range described {
-		if size += proto.Size(description); size > maxHeaderFieldsSize {
-			return described[:number]
+// truncateDescriptions applies the limits to header.Fields. It keeps the indexed fields, and the structs around them.
+func truncateDescriptions(header *pb.IndexHeader) {
+	var indexed, others []*pb.TableField
+	for _, description := range header.Fields {
+		if slices.ContainsFunc(header.Indexes, func(field *pb.FieldIndex) bool {
+			return slices.Equal(field.Path[:min(len(field.Path), len(description.Path))], description.Path)
+		}) {
+			indexed = append(indexed, description)
+		} else {
+			others = append(others, description)
 		}
 	}
-	return described
+	ordered, size := append(indexed, others...), 0
+	for number, description := range ordered {
+		if size += proto.Size(description); size > maxHeaderFieldsSize || number == maxHeaderFieldCount {
+			header.Fields, header.OmitsFields = ordered[:number], true
+			return
+		}
+	}
 }
 
 // planBuild returns tasks that fill the pieces, both in the order of the file.
@@ -162,11 +172,9 @@ func (p *parquetFile) checkIndexedFields(fields []Condition) error {
 func (p *parquetFile) describeFields() (described []*pb.TableField) {
 	var fields []*field
 	addChildren := func(parent *field, path []string) {
-		for _, child := range parent.children[:min(len(parent.children), maxHeaderFieldCount-len(fields))] {
-			description := &pb.TableField{Path: append(slices.Clip(path), child.name), IsList: child.element != nil}
-			if scalar := cmp.Or(child.element, child); scalar.valueType != nil {
-				description.Type = scalar.valueType.description
-			}
+		for _, child := range parent.children {
+			description := describeField(child, false)
+			description.Path = append(slices.Clip(path), child.name)
 			for _, group := range p.footer.RowGroups {
 				end := min(child.endColumn, len(group.Columns))
 				for _, column := range group.Columns[min(child.firstColumn, end):end] {
@@ -181,4 +189,21 @@ func (p *parquetFile) describeFields() (described []*pb.TableField) {
 		addChildren(fields[number], described[number].Path)
 	}
 	return described
+}
+
+// describeField omits the children of a struct outside lists, which have their own descriptions.
+func describeField(f *field, isInList bool) *pb.TableField {
+	description := &pb.TableField{IsList: f.element != nil}
+	switch scalar := cmp.Or(f.element, f); {
+	case scalar.valueType != nil:
+		description.Type = scalar.valueType.description
+	case f.element != nil:
+		description.Element = describeField(f.element, true)
+	case isInList:
+		for _, child := range f.children {
+			described := describeField(child, true)
+			described.Path, description.Children = []string{child.name}, append(description.Children, described)
+		}
+	}
+	return description
 }

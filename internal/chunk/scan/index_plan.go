@@ -49,7 +49,7 @@ type IndexPlan struct {
 	PagesSize int64
 
 	rowFilter *jsonFilter
-	isParquet bool
+	header    *pb.IndexHeader
 	// occurrences has one element for each field of the filter.
 	occurrences []fieldOccurrence
 }
@@ -96,7 +96,7 @@ func (r *IndexResolver) ResolveFilter(header *pb.IndexHeader, keys index.KeySpan
 		return nil, newError(ErrNeedsPages, "the index has the key field %.80q", header.KeyField)
 	}
 	if header.RowCount == 0 {
-		return &IndexPlan{}, nil
+		return &IndexPlan{header: header}, nil
 	}
 	resolved, err := r.resolveTypes(header)
 	if err != nil {
@@ -105,7 +105,7 @@ func (r *IndexResolver) ResolveFilter(header *pb.IndexHeader, keys index.KeySpan
 	plan := &IndexPlan{
 		Alternatives: make([][]IndexLookup, r.Filter.countAlternatives()),
 		rowFilter:    resolved.rowFilter,
-		isParquet:    header.IsParquet,
+		header:       header,
 	}
 	for number, condition := range r.Filter.Conditions {
 		section := slices.IndexFunc(
@@ -192,7 +192,7 @@ func (p *IndexPlan) checkOccurrences(keys span, allowsUnknownFields bool) (hasAl
 		// chunk.
 		hasAllFields = hasAllFields || occurs
 	}
-	return hasAllFields || p.isParquet, nil
+	return hasAllFields || p.header.IsParquet && p.header.RowCount > 0, nil
 }
 
 func (r *IndexResolver) resolveTypes(header *pb.IndexHeader) (*resolvedFilter, error) {

@@ -38,6 +38,9 @@ type IndexAnswer struct {
 	Size int64
 	// Pieces tile the requested keys, whose answer exceeds MaxSize. Their sizes are only a worker's claim.
 	Pieces []IndexRequest
+
+	// typedRow converts the selected rows, if the scan has a TypedOutput.
+	typedRow *field
 }
 
 // IndexFunc fails with ErrNeedsPages if the chunk's pages must be read instead. It is called concurrently.
@@ -89,6 +92,11 @@ func (j *job) fetchIndexAnswer(request IndexRequest) (answer IndexAnswer, err er
 	}
 	// This takes all requested keys of the chunk, because a worker has chosen those of a piece without a proof.
 	hasAllFields, err := answer.Plan.checkOccurrences(j.keys, j.scan.AllowsUnknownFields)
+	if header := answer.Plan.header; err == nil && j.scan.Typed != nil && header.RowCount > 0 {
+		if answer.typedRow, err = buildTypedRow(header, j.scan.Fields); err == nil {
+			j.schema.Store(describeStruct(answer.typedRow.children))
+		}
+	}
 	if err != nil {
 		j.usedBytes -= int(answer.Size)
 		return IndexAnswer{}, err
@@ -141,6 +149,7 @@ func (j *job) filterIndexRows(answer IndexAnswer) error {
 		return err
 	}
 	output := &batch{}
+	matcher.typedRow = answer.typedRow
 	for _, row := range answer.Rows {
 		if !matcher.readRow(row.JSON) {
 			return newInvalidRowError(row.JSON)

@@ -36,6 +36,8 @@ type job struct {
 	output chan *batch
 	err    error
 	tasks  []task
+	// schema is set before the first batch of typed rows, or before the end of a plan.
+	schema atomic.Pointer[Type]
 
 	// sliceStart is zero while the job has no processor.
 	sliceStart time.Time

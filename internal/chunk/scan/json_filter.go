@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -121,6 +122,9 @@ type jsonMatcher struct {
 	values [][]byte
 	// defect is that of the current row.
 	defect error
+	// typedRow, if not nil, converts the output, through typedBuffer.
+	typedRow    *field
+	typedBuffer []byte
 }
 
 func (f *jsonFilter) newMatcher(j *job) (*jsonMatcher, error) {
@@ -179,9 +183,27 @@ func (m *jsonMatcher) filterRow(output *batch, key int64, row []byte) error {
 	if err := m.job.growBatch(output, m.measureRow(row)); err != nil {
 		return err
 	}
-	m.appendRow(output, row)
+	start := len(output.data)
+	if m.appendRow(output, row); m.typedRow != nil {
+		if err := m.convertRow(output, start); err != nil {
+			return err
+		}
+	}
 	output.endRow(key)
 	return nil
+}
+
+// convertRow replaces the JSON from start on by a typed row.
+func (m *jsonMatcher) convertRow(output *batch, start int) (err error) {
+	m.typedBuffer, err = m.typedRow.appendTypedFromJSON(m.typedBuffer[:0], output.data[start:])
+	if err != nil && !errors.Is(err, ErrLimit) {
+		err = newError(ErrUnsupported, "%v", err)
+	}
+	if output.data = output.data[:start]; err == nil {
+		err = m.job.growBatch(output, len(m.typedBuffer)+1)
+	}
+	output.data = append(output.data, m.typedBuffer...)
+	return err
 }
 
 // readFields reports whether object is a valid JSON object.

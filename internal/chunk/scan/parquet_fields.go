@@ -158,6 +158,8 @@ type assembler struct {
 	output []byte
 	// rowStart is the offset of the current row in output.
 	rowStart int
+	// isTyped replaces JSON by typed values.
+	isTyped bool
 }
 
 // maxScalarSize exceeds the JSON of any value of a fixed size, with the punctuation that follows it.
@@ -195,16 +197,32 @@ type position struct {
 }
 
 func (a *assembler) appendStruct(fields []*field, at position) error {
+	if a.isTyped {
+		a.output = append(a.output, TagValue)
+	}
 	separator := byte('{')
 	for _, child := range fields {
-		a.output = append(append(a.output, separator), child.prefix...)
+		if !a.isTyped {
+			a.output = append(append(a.output, separator), child.prefix...)
+		}
 		if err := a.appendField(child, at); err != nil {
 			return err
 		}
 		separator = ','
 	}
-	a.output = append(a.output, '}')
+	if !a.isTyped {
+		a.output = append(a.output, '}')
+	}
 	return nil
+}
+
+// appendToken takes the same punctuation in both encodings.
+func (a *assembler) appendToken(text string, tags ...byte) {
+	if a.isTyped {
+		a.output = append(a.output, tags...)
+	} else {
+		a.output = append(a.output, text...)
+	}
 }
 
 // appendField consumes one value of f from each of its columns.
@@ -217,7 +235,8 @@ func (a *assembler) appendField(f *field, at position) (err error) {
 	case definition < at.minDefinition || first.getRepetitionLevel() != at.repetition:
 		return first.newLevelError()
 	case definition < f.definitionLevel:
-		err = a.appendEmpty(f, at, definition, "null")
+		a.appendToken("null", TagNull)
+		err = a.skipEmpty(f, at, definition)
 	case f.valueType != nil:
 		value := first.getValue()
 		if len(value) > rows.MaxLineSize {
@@ -226,7 +245,12 @@ func (a *assembler) appendField(f *field, at position) (err error) {
 		if err := a.growOutput(f, value); err != nil {
 			return err
 		}
-		if a.output, err = f.valueType.appendJSON(a.output, value); err != nil {
+		if a.isTyped {
+			a.output, err = f.valueType.appendTyped(a.output, value)
+		} else {
+			a.output, err = f.valueType.appendJSON(a.output, value)
+		}
+		if err != nil {
 			return first.column.newDefect("%v", err)
 		}
 		first.advance()
@@ -234,7 +258,8 @@ func (a *assembler) appendField(f *field, at position) (err error) {
 		at.minDefinition = f.definitionLevel
 		err = a.appendStruct(f.children, at)
 	case definition == f.definitionLevel:
-		err = a.appendEmpty(f, at, definition, "[]")
+		a.appendToken("[]", TagValue, TagListEnd)
+		err = a.skipEmpty(f, at, definition)
 	default:
 		err = a.appendList(f, position{at.repetition, f.definitionLevel + 1, f.repetitionLevel})
 	}
@@ -248,8 +273,11 @@ var errLongRow = newError(ErrLimit, "a row exceeds %d MiB as JSON; request fewer
 
 // appendList takes the position of the first element.
 func (a *assembler) appendList(f *field, at position) (err error) {
-	for separator := byte('['); separator == '[' || at.repetition >= f.repetitionLevel; separator = ',' {
-		a.output = append(a.output, separator)
+	a.appendToken("[", TagValue)
+	for isFirst := true; isFirst || at.repetition >= f.repetitionLevel; isFirst = false {
+		if !isFirst {
+			a.appendToken(",")
+		}
 		if err := a.appendField(f.element, at); err != nil {
 			return err
 		}
@@ -257,7 +285,7 @@ func (a *assembler) appendList(f *field, at position) (err error) {
 			return err
 		}
 	}
-	a.output = append(a.output, ']')
+	a.appendToken("]", TagListEnd)
 	for _, column := range a.cursors[f.firstColumn+1 : f.endColumn] {
 		if repetition, err := column.peekRepetitionLevel(); err != nil {
 			return err
@@ -268,13 +296,12 @@ func (a *assembler) appendList(f *field, at position) (err error) {
 	return nil
 }
 
-// appendEmpty consumes the entries that each column has for a null or an empty list. The format
+// skipEmpty consumes the entries that each column has for a null or an empty list. The format
 // has one. DuckDB repeats it for each element of a fixed-size array, at that array's repetition level.
-func (a *assembler) appendEmpty(f *field, at position, definition uint8, text string) error {
+func (a *assembler) skipEmpty(f *field, at position, definition uint8) error {
 	if err := a.growOutput(f, nil); err != nil {
 		return err
 	}
-	a.output = append(a.output, text...)
 	for _, column := range a.cursors[f.firstColumn:f.endColumn] {
 		if err := column.requireEntry(); err != nil {
 			return err

@@ -282,6 +282,7 @@ func (g *groupScan) readKeys() error {
 // writeRows sends each full batch, and leaves the last rows in output.
 func (g *groupScan) writeRows(output *batch, columns []*field) error {
 	writer := assembler{cursors: make([]*cursor, len(g.columns)), job: g.job, batch: output}
+	writer.isTyped = g.job.scan.Typed != nil
 	for _, column := range columns {
 		reader := g.readers[column.firstColumn]
 		reader.selectRows(g.selection)

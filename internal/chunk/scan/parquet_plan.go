@@ -61,7 +61,9 @@ func planParquet(j *job, file *io.SectionReader, footers FooterCache) ([]task, e
 	if err := p.resolveFilter(schema, j.scan.Filter, j.scan.KeyField); err != nil {
 		return nil, err
 	}
-	j.scan.jsonFilter.recordAllFields()
+	if j.scan.jsonFilter.recordAllFields(); j.scan.Typed != nil {
+		j.schema.Store(describeStruct(p.outputs))
+	}
 	p.keyRange.start, p.keyRange.end = j.getKeyRange()
 	groups, err := p.listGroups(j)
 	if err != nil {

@@ -32,12 +32,17 @@ func (t *valueType) setTemporal(kind string, isUTC bool, unitName string) bool {
 	unit, layout := durationsByUnit[unitName], localLayout
 	// origin is the time of the value 0, as time.Parse completes it.
 	origin := time.Unix(0, 0).UTC()
+	t.layout = Layout{Kind: KindTimestamp, Size: 8, Unit: unit, IsUTC: isUTC}
 	switch {
 	case kind == "DATE" && t.size == 4:
 		unit, layout = secondsPerDay*time.Second, time.DateOnly
+		t.layout = Layout{Kind: KindDate, Size: 4}
 	case unit == 0:
 		return false
 	case kind == "TIME":
+		if t.layout.Kind, t.layout.IsUTC = KindTime, false; unit == time.Millisecond {
+			t.layout.Size = 4
+		}
 		layout, origin = timeLayout, origin.AddDate(-origin.Year(), 0, 0)
 		if isUTC {
 			layout += "Z"
@@ -113,6 +118,10 @@ func appendTime(output []byte, moment time.Time, layout string) ([]byte, error) 
 }
 
 func appendInt96(output, value []byte) ([]byte, error) {
+	return appendTime(output, decodeInt96(value), localLayout)
+}
+
+func decodeInt96(value []byte) time.Time {
 	day := int64(int32(binary.LittleEndian.Uint32(value[8:]))) - unixEpochJulianDay
-	return appendTime(output, time.Unix(day*secondsPerDay, decodeSigned(value[:8])), localLayout)
+	return time.Unix(day*secondsPerDay, decodeSigned(value[:8]))
 }

@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	parquet "github.com/parquet-go/parquet-go/format"
@@ -41,6 +43,8 @@ type valueType struct {
 	description *pb.ColumnType
 	name        string
 	physical    parquet.Type
+	// layout is that of typed values.
+	layout Layout
 	// size is zero if values differ in length.
 	size       int
 	appendJSON func(output, value []byte) ([]byte, error)
@@ -87,42 +91,51 @@ func newValueType(description *pb.ColumnType) *valueType {
 	first, second, _ := strings.Cut(arguments, ",")
 	switch {
 	case isInteger && (kind == "" || kind == "NULL"):
-		t.setInteger(8*t.size, true)
+		if t.setInteger(8*t.size, true); kind == "NULL" {
+			t.layout = Layout{Kind: KindNull}
+		}
 	case isInteger && kind == "INT":
 		bitCount, _ := strconv.Atoi(first)
 		t.setInteger(min(max(bitCount, 8), 8*t.size), second == "true")
 	case kind == "INT" && first == "128" && t.size == int128Size:
 		t.setInteger(8*t.size, second == "true")
-		t.appendJSON, t.compare = t.appendInt128, nil
+		t.appendJSON, t.compare, t.layout = t.appendInt128, nil, newDecimalLayout(int128Precision, 0)
 	case kind == "DECIMAL" && (isInteger || isBinary):
 		if t.scale, _ = strconv.Atoi(second); t.scale < 0 || t.scale > maxDecimalScale || t.size > maxDecimalSize {
 			return nil
 		}
+		precision, _ := strconv.Atoi(first)
+		t.layout = newDecimalLayout(precision, t.scale)
 		t.setDecimal(isInteger)
 	case isInteger && (kind == "DATE" || kind == "TIME" || kind == "TIMESTAMP"):
 		if !t.setTemporal(kind, strings.HasSuffix(first, "true"), strings.TrimPrefix(second, "unit=")) {
 			return nil
 		}
 	case isBinary && (kind == "STRING" || kind == "ENUM" || kind == "JSON"):
-		t.appendJSON, t.compare, t.isText = appendText, bytes.Compare, true
+		t.appendJSON, t.compare, t.isText, t.layout = appendText, bytes.Compare, true, Layout{Kind: KindText}
 		t.parse = func(text string) ([][]byte, bool) { return [][]byte{[]byte(text)}, true }
 	case isBinary && (kind == "" || kind == "BSON"):
 		t.appendJSON, t.parse, t.compare, t.example = appendBinary, t.parseBinary, bytes.Compare, "0x01ab"
+		if t.layout.Kind = KindBinary; t.size <= maxFixedBinarySize {
+			t.layout.Size = t.size
+		}
 		if t.size == int128Size { // Without the Arrow schema, this may be an integer whose bounds have another byte order.
 			t.compare = nil
 		}
 	case kind == "UUID" && isBinary && t.size == uuidSize:
+		t.layout = Layout{Kind: KindUUID, Size: uuidSize}
 		t.appendJSON, t.example = appendUUID, "123e4567-e89b-12d3-a456-426614174000"
 		t.parse = func(text string) ([][]byte, bool) { return t.parseBinary("0x" + strings.ReplaceAll(text, "-", "")) }
 	case kind != "":
 		return nil
 	case t.physical == parquet.Boolean:
 		t.appendJSON = func(output, value []byte) ([]byte, error) { return strconv.AppendBool(output, value[0] != 0), nil }
-		t.parse, t.example = parseBoolean, "true"
+		t.parse, t.example, t.layout = parseBoolean, "true", Layout{Kind: KindBoolean, Size: 1}
 	case t.physical == parquet.Float || t.physical == parquet.Double:
 		t.appendJSON, t.parse, t.example = appendFloat, t.parseFloat, "1.5"
+		t.layout = Layout{Kind: KindFloat, Size: t.size}
 	case t.physical == parquet.Int96:
-		t.appendJSON = appendInt96
+		t.appendJSON, t.layout = appendInt96, Layout{Kind: KindTimestamp, Size: 8, Unit: time.Nanosecond}
 	default:
 		return nil
 	}
@@ -172,7 +185,8 @@ func (t *valueType) setInteger(bitCount int, isSigned bool) {
 	t.appendJSON = func(output, value []byte) ([]byte, error) {
 		return strconv.AppendInt(output, decodeSigned(value), 10), nil
 	}
-	if !isSigned {
+	if t.layout = (Layout{Kind: KindSigned, Size: 1 << bits.Len(uint(bitCount-1)) / 8}); !isSigned {
+		t.layout.Kind = KindUnsigned
 		t.appendJSON = func(output, value []byte) ([]byte, error) {
 			return strconv.AppendUint(output, decodeUnsigned(value), 10), nil
 		}
@@ -285,6 +299,13 @@ func decodeFloat(value []byte) float64 {
 	return math.Float64frombits(binary.LittleEndian.Uint64(value))
 }
 
+func encodeFloat(number float64, size int) []byte {
+	if size == 4 {
+		return binary.LittleEndian.AppendUint32(nil, math.Float32bits(float32(number)))
+	}
+	return binary.LittleEndian.AppendUint64(nil, math.Float64bits(number))
+}
+
 // appendFloat writes a point or an exponent, so that readers infer the type. JSON has no number for NaN and the infinities.
 func appendFloat(output, value []byte) ([]byte, error) {
 	number := decodeFloat(value)
@@ -310,10 +331,8 @@ func (t *valueType) parseFloat(text string) (values [][]byte, _ bool) {
 		return nil, false
 	}
 	for _, equal := range []float64{number, -number} {
-		if equal == number && t.size == 4 {
-			values = append(values, binary.LittleEndian.AppendUint32(nil, math.Float32bits(float32(equal))))
-		} else if equal == number {
-			values = append(values, binary.LittleEndian.AppendUint64(nil, math.Float64bits(equal)))
+		if equal == number {
+			values = append(values, encodeFloat(equal, t.size))
 		}
 	}
 	return values, true
@@ -326,9 +345,11 @@ func parseBoolean(text string) ([][]byte, bool) {
 	return [][]byte{{0}}, text == "false"
 }
 
+var errInvalidText = errors.New("a string is not UTF-8")
+
 func appendText(output, value []byte) ([]byte, error) {
 	if !utf8.Valid(value) {
-		return nil, errors.New("a string is not UTF-8")
+		return nil, errInvalidText
 	}
 	return appendString(output, value), nil
 }

@@ -42,9 +42,13 @@ func (s *scan) passBoundary(nextKey int64) error {
 // reportProgress has no effect until a report is due and possible.
 func (s *scan) reportProgress() error {
 	p := &s.progress
-	if !p.isReportDue || !p.isAtBoundary || s.isSearching || p.boundaryKey <= p.reportedKey ||
+	isFull := s.typedSize >= typedOutputSize
+	if !p.isReportDue && !isFull || !p.isAtBoundary || s.isSearching || p.boundaryKey <= p.reportedKey ||
 		s.jsonFilter.findUnknownField() != nil {
 		return nil
+	}
+	if s.Typed != nil {
+		return s.flushTypedRows()
 	}
 	if len(s.output) > 0 {
 		if err := s.flushOutput(); err != nil {
@@ -57,7 +61,11 @@ func (s *scan) reportProgress() error {
 
 // handleTick sends what is waiting.
 func (s *scan) handleTick() error {
-	s.progress.isReportDue = s.ReportProgress != nil && time.Since(s.progress.reportedAt) >= s.ProgressInterval
+	canReport := s.ReportProgress != nil || s.hasSchema && s.ProgressInterval > 0
+	s.progress.isReportDue = canReport && time.Since(s.progress.reportedAt) >= s.ProgressInterval
+	if s.typedSize > 0 {
+		return s.flushTypedRows()
+	}
 	if len(s.output) > 0 && s.jsonFilter.findUnknownField() == nil {
 		if err := s.flushOutput(); err != nil {
 			return err

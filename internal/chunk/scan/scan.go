@@ -73,6 +73,8 @@ type Request struct {
 	QueuedTime time.Duration
 	// Write receives the answer in pieces of bounded size. isLast is set in the call that completes the answer, which may have none.
 	Write func(rows []byte, isLast bool) error
+	// Typed, if not nil, replaces Write and ReportProgress. It gets empty batches only with a ProgressInterval.
+	Typed TypedOutput
 	// Limit, if not zero, ends the answer after that many rows, and the other rows of the last one's key.
 	Limit int64
 	// ReportProgress, if not nil, is called about once in each ProgressInterval in which the scan has
@@ -105,6 +107,9 @@ type scan struct {
 	window     keyWindow
 	output     []byte
 	hasWritten bool
+	// typedSize is the last result of Typed.AppendRow, or zero after a flush.
+	typedSize int
+	hasSchema bool
 	// The answer so far ends with lastKeyCount rows of lastKey. The current pass has yet to repeat repeatedCount of those.
 	lastKey                     int64
 	lastKeyCount, repeatedCount int
@@ -219,6 +224,9 @@ func (s *scan) runPass(ctx context.Context) error {
 	if s.NextKey != nil {
 		*s.NextKey = nextKey
 	}
+	if s.Typed != nil {
+		return nil
+	}
 	return s.Write(s.output, true)
 }
 
@@ -289,6 +297,11 @@ func planPages(j *job) ([]task, error) {
 		return nil, err
 	case source.IsParquet:
 		return planParquet(j, source.File, source.Footers)
+	case j.scan.Typed != nil:
+		if source.File.Size() > 0 {
+			j.schema.Store(jsonLinesSchema)
+		}
+		return nil, nil
 	}
 	return planJSONLines(j, source)
 }
@@ -310,6 +323,9 @@ func (s *scan) consumeJob(current *job, ticks <-chan time.Time) (err error) {
 		case <-ticks:
 			err = s.handleTick()
 		case rows, isOpen := <-current.output:
+			if err := s.applySchema(current); err != nil {
+				return err
+			}
 			if !isOpen {
 				return current.annotateError(current.err)
 			}
@@ -352,6 +368,9 @@ func (s *scan) writeRow(key int64, row []byte) error {
 	}
 	s.lastKeyCount++
 	s.progress.rowCount, s.progress.isAtBoundary = s.progress.rowCount+1, false
+	if s.Typed != nil {
+		return s.writeTypedRow(row)
+	}
 	// output has no reservation, so a long row passes through it in pieces.
 	for len(row) > 0 && !s.isSearching {
 		count := min(len(row), outputSize)

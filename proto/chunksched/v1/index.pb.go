@@ -158,7 +158,9 @@ type IndexHeader struct {
 	// A table with very many fields lists only some.
 	Fields []*TableField `protobuf:"bytes,9,rep,name=fields,proto3" json:"fields,omitempty"`
 	// In the order of their sections.
-	Indexes       []*FieldIndex `protobuf:"bytes,10,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes []*FieldIndex `protobuf:"bytes,10,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// fields lists only some.
+	OmitsFields   bool `protobuf:"varint,11,opt,name=omits_fields,json=omitsFields,proto3" json:"omits_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *IndexHeader) GetIndexes() []*FieldIndex {
 	return nil
 }
 
+func (x *IndexHeader) GetOmitsFields() bool {
+	if x != nil {
+		return x.OmitsFields
+	}
+	return false
+}
+
 // TableField describes a top-level field, or one inside structs.
 type TableField struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -272,6 +281,9 @@ type TableField struct {
 	IsList bool        `protobuf:"varint,3,opt,name=is_list,json=isList,proto3" json:"is_list,omitempty"`
 	// The compressed bytes of its columns.
 	StoredSize int64 `protobuf:"varint,4,opt,name=stored_size,json=storedSize,proto3" json:"stored_size,omitempty"`
+	// The element of a list, unless that is a scalar. In it, a struct has children, whose paths have one name.
+	Element  *TableField   `protobuf:"bytes,11,opt,name=element,proto3" json:"element,omitempty"`
+	Children []*TableField `protobuf:"bytes,12,rep,name=children,proto3" json:"children,omitempty"`
 	// JSON Lines only: bit sets of the JSON types of its values, and of its lists' elements.
 	Kinds        uint32 `protobuf:"varint,5,opt,name=kinds,proto3" json:"kinds,omitempty"`
 	ElementKinds uint32 `protobuf:"varint,6,opt,name=element_kinds,json=elementKinds,proto3" json:"element_kinds,omitempty"`
@@ -341,6 +353,20 @@ func (x *TableField) GetStoredSize() int64 {
 		return x.StoredSize
 	}
 	return 0
+}
+
+func (x *TableField) GetElement() *TableField {
+	if x != nil {
+		return x.Element
+	}
+	return nil
+}
+
+func (x *TableField) GetChildren() []*TableField {
+	if x != nil {
+		return x.Children
+	}
+	return nil
 }
 
 func (x *TableField) GetKinds() uint32 {
@@ -1131,7 +1157,7 @@ const file_chunksched_v1_index_proto_rawDesc = "" +
 	"\x19chunksched/v1/index.proto\x12\rchunksched.v1\"<\n" +
 	"\fTableIndexes\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
-	"\x06fields\x18\x02 \x03(\tR\x06fields\"\xf4\x02\n" +
+	"\x06fields\x18\x02 \x03(\tR\x06fields\"\x97\x03\n" +
 	"\vIndexHeader\x12\x1d\n" +
 	"\n" +
 	"table_size\x18\x01 \x01(\x03R\ttableSize\x12%\n" +
@@ -1145,14 +1171,17 @@ const file_chunksched_v1_index_proto_rawDesc = "" +
 	"\x0frow_group_count\x18\b \x01(\x03R\rrowGroupCount\x121\n" +
 	"\x06fields\x18\t \x03(\v2\x19.chunksched.v1.TableFieldR\x06fields\x123\n" +
 	"\aindexes\x18\n" +
-	" \x03(\v2\x19.chunksched.v1.FieldIndexR\aindexes\"\xba\x02\n" +
+	" \x03(\v2\x19.chunksched.v1.FieldIndexR\aindexes\x12!\n" +
+	"\fomits_fields\x18\v \x01(\bR\vomitsFields\"\xa6\x03\n" +
 	"\n" +
 	"TableField\x12\x12\n" +
 	"\x04path\x18\x01 \x03(\tR\x04path\x12-\n" +
 	"\x04type\x18\x02 \x01(\v2\x19.chunksched.v1.ColumnTypeR\x04type\x12\x17\n" +
 	"\ais_list\x18\x03 \x01(\bR\x06isList\x12\x1f\n" +
 	"\vstored_size\x18\x04 \x01(\x03R\n" +
-	"storedSize\x12\x14\n" +
+	"storedSize\x123\n" +
+	"\aelement\x18\v \x01(\v2\x19.chunksched.v1.TableFieldR\aelement\x125\n" +
+	"\bchildren\x18\f \x03(\v2\x19.chunksched.v1.TableFieldR\bchildren\x12\x14\n" +
 	"\x05kinds\x18\x05 \x01(\rR\x05kinds\x12#\n" +
 	"\relement_kinds\x18\x06 \x01(\rR\felementKinds\x12\x1f\n" +
 	"\vis_repeated\x18\a \x01(\bR\n" +
@@ -1279,17 +1308,19 @@ var file_chunksched_v1_index_proto_depIdxs = []int32{
 	3,  // 0: chunksched.v1.IndexHeader.fields:type_name -> chunksched.v1.TableField
 	5,  // 1: chunksched.v1.IndexHeader.indexes:type_name -> chunksched.v1.FieldIndex
 	4,  // 2: chunksched.v1.TableField.type:type_name -> chunksched.v1.ColumnType
-	8,  // 3: chunksched.v1.ScanRequest.conditions:type_name -> chunksched.v1.ScanCondition
-	9,  // 4: chunksched.v1.ScanTargets.targets:type_name -> chunksched.v1.ScanTarget
-	0,  // 5: chunksched.v1.ScanAnswer.outcome:type_name -> chunksched.v1.ScanOutcome
-	11, // 6: chunksched.v1.ScanAnswer.ranges:type_name -> chunksched.v1.ProvenRange
-	12, // 7: chunksched.v1.ScanAnswer.lookups:type_name -> chunksched.v1.ScanLookup
-	13, // 8: chunksched.v1.ScanAnswer.pieces:type_name -> chunksched.v1.ScanPiece
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 3: chunksched.v1.TableField.element:type_name -> chunksched.v1.TableField
+	3,  // 4: chunksched.v1.TableField.children:type_name -> chunksched.v1.TableField
+	8,  // 5: chunksched.v1.ScanRequest.conditions:type_name -> chunksched.v1.ScanCondition
+	9,  // 6: chunksched.v1.ScanTargets.targets:type_name -> chunksched.v1.ScanTarget
+	0,  // 7: chunksched.v1.ScanAnswer.outcome:type_name -> chunksched.v1.ScanOutcome
+	11, // 8: chunksched.v1.ScanAnswer.ranges:type_name -> chunksched.v1.ProvenRange
+	12, // 9: chunksched.v1.ScanAnswer.lookups:type_name -> chunksched.v1.ScanLookup
+	13, // 10: chunksched.v1.ScanAnswer.pieces:type_name -> chunksched.v1.ScanPiece
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_index_proto_init() }
