@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
@@ -19,7 +18,6 @@ import (
 // Each of five workers has a gap of 107 bytes, which holds the large chunk and one small one, or three small ones.
 // So the gaps hold only 9 of the 12 small copies. Without the replaced chunks, all copies fit.
 func TestRestoreTakesStepsIfNoPackingOfItsCopiesFits(t *testing.T) {
-	testenv.ExpectFailure(t, "the restore is one change, which cannot fit")
 	const capacity, replacedSize = 122, 5
 	f := placementtest.New(t, nil)
 	workers := f.AddWorkers(5, capacity)
