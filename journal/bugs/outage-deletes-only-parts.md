@@ -8,8 +8,8 @@
 
 **Fix.** Parts always stay while no whole copy serves their chunk. Those of a replaced chunk stay until it expires, unless its retired whole copies have their floor and [gateways know them](repair-deletes-routed-parts.md).
 
-**Cost.** On full disks, the parts of a chunk without a whole copy can occupy the space that its repair needs, even if they are incomplete. More capacity, or the chunk's replacement, ends that. Of the seeds 1000 to 3499 of `TestRandomClusters`, which CI does not run, 2549 and 2923 reported the parts of an unrepaired chunk as not deleted. In the latter, each worker had 857 bytes free and a part of 143, and the chunk needed 1,000. Records cannot tell lost copies from absent ones. Those runs changed with the number of writes to the archive. So did the course of seed 5108, which `TestIncompletePartsAreDeletedOnFullDisks` ran next. That expected failure now builds the state on the planner's harness: the whole copies and one part are lost, and only the other parts' space would fit the repair. An independent tester (a model) saw that the seed's parts were complete, so `TestCompletePartsAreDeletedOnFullDisks` loses no part; the seed itself no longer reaches that state. With more capacity, the same steps pass (`TestIncompletePartsAreDeletedAfterTheRepair`).
+**Cost.** On full disks, the parts of a chunk without a whole copy could occupy the space that its repair needs. Now one worker drops its parts for that repair, provided that each keeps two other copies (one at a floor of 2). Parts with fewer copies still stay until capacity is added or the chunk is replaced: records cannot tell lost copies from absent ones. The simulator's checkers had no exemption for that wait, and failed 9 of 6,000 seeds. They now time such a deletion from the end of the repair, and the convergence check adds workers and then requires it.
 
 **Failed attempt.** Parts expired if those on eligible workers did not add up to the chunk, and no worker had space. That passes the test, and deletes the only data in `TestOnlyPartsSurviveAnOutageOfAllWorkers`. A condition on the living workers would not be safe either: even incomplete parts are the only copy of their bytes if the origin has lost the object, and only a finished download excludes that.
 
-**Tests.** `TestOnlyPartsSurviveAnOutageOfAllWorkers`, `TestOnlyPartsStayForTheRetentionOfTheirReplacedChunk`.
+**Tests.** `TestOnlyPartsSurviveAnOutageOfAllWorkers`, `TestCompletePartsAreDeletedOnFullDisks`, `TestIncompletePartsAreDeletedOnFullDisks`, `TestOnlyPartsStayForTheRetentionOfTheirReplacedChunk`.

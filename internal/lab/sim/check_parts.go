@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // registerPart learns the ID of a part, which the cluster chooses.
@@ -53,7 +55,7 @@ func (c *checker) checkJoin(previous *snapshot.Snapshot, joined *snapshot.Chunk)
 			c.addViolation("P3", "a recovery joined version %d with whole copies at %d operators, expected at least %d", joined.Version, count, inventoryFloor)
 		}
 	} else {
-		workerCount, operatorCount := c.countRemainingWorkers()
+		workerCount, operatorCount := c.countRemainingWorkers(previous, joined)
 		if count, expected := len(c.listLiveHolders(joined)), min(floor, workerCount); count < expected {
 			c.addViolation("P3", "version %d was joined in snapshot %d with %d whole copies, expected %d", joined.Version, c.newest.Number(), count, expected)
 		}
@@ -62,11 +64,18 @@ func (c *checker) checkJoin(previous *snapshot.Snapshot, joined *snapshot.Chunk)
 	c.checkFloor(joined, floor)
 }
 
-// countRemainingWorkers counts the workers that are not dead, and their operators. Both results are at least 1.
-func (c *checker) countRemainingWorkers() (workerCount, operatorCount int) {
-	operators := map[string]bool{}
+// countRemainingWorkers counts the workers that are not dead, and their operators. A draining worker can get no copy,
+// so it counts only while it has one, whole or of a part. Both results are at least 1.
+func (c *checker) countRemainingWorkers(
+	previous *snapshot.Snapshot, joined *snapshot.Chunk,
+) (workerCount, operatorCount int) {
+	operators, parts := map[string]bool{}, previous.Parts(previous.Version(joined.Version))
+	unretiredStates := []pb.ReplicaState{placement.Assigned, placement.Confirmed, placement.Listed}
 	for worker := range c.newestState.Workers() {
-		if worker.Liveness() != placement.Dead {
+		whole := c.newestState.Version(joined.Version).FindReplica(worker)
+		hasCopy := !whole.IsZero() && slices.Contains(unretiredStates, whole.State()) ||
+			slices.ContainsFunc(parts, func(part *snapshot.Chunk) bool { return slices.Contains(part.Replicas, worker.ID()) })
+		if worker.Liveness() != placement.Dead && (!worker.IsDraining() || hasCopy) {
 			operators[worker.Operator()] = true
 			workerCount++
 		}
@@ -84,4 +93,15 @@ func (c *checker) countRecordedOperators(version uint64) int {
 		}
 	}
 	return len(operators)
+}
+
+// isPartOfLostChunk reports whether id is a retired part of a visible chunk that has no live whole copy. It may have
+// the only copy of its bytes, so its deletion has to wait for the repair, which has its own limit.
+func (c *checker) isPartOfLostChunk(id uint64) bool {
+	part := c.newestState.Version(id)
+	if part.IsZero() || part.Parent().IsZero() || part.Parent().Phase() != catalog.Visible || part.Parent().HasParts() {
+		return false
+	}
+	whole := c.newest.Version(part.Parent().ID())
+	return whole != nil && len(c.listLiveHolders(whole)) == 0
 }

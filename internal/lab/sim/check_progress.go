@@ -154,7 +154,8 @@ func (c *checker) sampleWorker(sample *progressSample, host *workerHost, isHealt
 			continue
 		}
 		if state := host.disk.files.get(version).state; state == fileComplete {
-			sample.addWork(workKey{kind: workDeletion, id: version, holder: int32(host.Index)}, true)
+			sample.addWork(workKey{kind: workDeletion, id: version, holder: int32(host.Index)},
+				!c.isPartOfLostChunk(version))
 		} else if state == fileAbsent {
 			host.endRetention(version)
 		}

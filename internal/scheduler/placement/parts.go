@@ -49,6 +49,14 @@ func (v Version) GetJoinNumber() uint64 {
 	return v.links.family.parts[0].ReplacedAt()
 }
 
+// ListRetiredParts returns the unexpired parts of a joined version.
+func (v Version) ListRetiredParts() []Version {
+	if v.GetJoinNumber() == 0 {
+		return nil
+	}
+	return slices.Clip(v.links.family.parts)
+}
+
 // GetWhole returns the parent of an unexpired part, and any other version itself.
 func (v Version) GetWhole() Version { return cmp.Or(v.Parent(), v) }
 

@@ -222,7 +222,9 @@ func (c *Collector) collectCopy(step *Step, version placement.Version, replica p
 	case worker.Liveness() == placement.Dead && isRetained(version, replica):
 		operation.Kind = placement.OpForget
 		c.rememberExpiredCopy(retiredCopy{version, worker, replica.Since()}, step.Now)
-	case isNeededRoute(version, replica, step.ExpiredNumber) || c.isNeededPart(version, step.ExpiredNumber):
+	case isNeededRoute(version, replica, step.ExpiredNumber):
+		return
+	case c.isNeededPart(version, step.ExpiredNumber) && c.findYieldingHolder(version.Parent()) != worker:
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = placement.OpDrop

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
@@ -53,14 +52,12 @@ func runRepairBesideParts(t *testing.T, holderCapacity int64, losesPart bool) (*
 
 // See journal/bugs/outage-deletes-only-parts.md.
 func TestIncompletePartsAreDeletedOnFullDisks(t *testing.T) {
-	testenv.ExpectFailure(t, "incomplete parts occupy the space of the repair")
 	h, version := runRepairBesideParts(t, chunkSize, true)
 	assert.Zero(t, h.PartCharges(), "incomplete parts occupy the space of the repair")
 	assert.Equal(t, version.Floor(), version.CountEligible(placement.Listed), "incomplete parts occupy the space of the repair")
 }
 
 func TestCompletePartsAreDeletedOnFullDisks(t *testing.T) {
-	testenv.ExpectFailure(t, "complete parts occupy the space of the repair")
 	h, version := runRepairBesideParts(t, chunkSize, false)
 	assert.Zero(t, h.PartCharges(), "complete parts occupy the space of the repair")
 	assert.Equal(t, version.Floor(), version.CountEligible(placement.Listed), "complete parts occupy the space of the repair")
@@ -72,4 +69,31 @@ func TestIncompletePartsAreDeletedAfterTheRepair(t *testing.T) {
 		assert.Zero(t, h.PartCharges())
 		assert.Equal(t, version.Floor(), version.CountEligible(placement.Listed))
 	}
+}
+
+func TestLastCopiesOfPartsDoNotYieldToARepair(t *testing.T) {
+	h := newHarness(t)
+	h.SetFloor(1)
+	h.SetSetting("pause_rebalance", "true")
+	workers := h.addCurrentWorkers(60, "", 10*chunkSize, 100)
+	change, version := h.putWithParts(0)
+	h.runUntilVisible(20, change)
+	require.True(t, version.HasParts())
+	h.runUntil(60, func() bool { return !version.HasParts() })
+	for _, worker := range listWorkers(version, placement.Listed) {
+		h.SetLiveness(worker, placement.Dead)
+	}
+	var partBytes int64
+	for _, worker := range workers {
+		if worker.Liveness() == placement.Dead {
+			continue
+		}
+		operation := h.NewOperation(placement.OpSetCapacity, placement.Version{}, worker)
+		operation.Amount = chunkSize - 1 + int64(min(worker.VersionCount(), 1))
+		h.RunCycle(operation)
+		partBytes += worker.GetOccupiedBytes()
+	}
+	require.Positive(t, partBytes)
+	h.runCycles(1000)
+	assert.Equal(t, partBytes, h.PartCharges())
 }

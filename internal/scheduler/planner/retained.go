@@ -90,6 +90,47 @@ func (c *Collector) isNeededPart(version placement.Version, expiredNumber uint64
 	return false
 }
 
+// findYieldingHolder returns the worker that drops its retired parts of a visible chunk without any whole copy, because
+// the repair has no other space. Each of those parts keeps a copy, and two unless the floor is lower, so no byte and no
+// route is lost. It returns the zero value if no worker has to, or none may.
+func (c *Collector) findYieldingHolder(whole placement.Version) (yielding placement.Worker) {
+	wholeCount := whole.CountEligible(placement.Listed) + whole.CountEligible(placement.Assigned) +
+		whole.CountEligible(placement.Confirmed)
+	if whole.Phase() != catalog.Visible || wholeCount > 0 {
+		return placement.Worker{}
+	}
+	keptCount := min(max(whole.Floor()-1, 1), 2)
+	for worker := range c.state.Workers() {
+		if !worker.IsEligible() || worker.IsDraining() || !whole.FindReplica(worker).IsZero() {
+			continue
+		}
+		missingBytes := worker.GetCharge(whole) + worker.GetOccupiedBytes() -
+			worker.Usage().Charges[placement.Dropping] - worker.Spec().GetCapacity()
+		if missingBytes <= 0 {
+			return placement.Worker{}
+		}
+		if yielding.IsZero() && sumRedundantParts(whole, worker, keptCount) >= missingBytes {
+			yielding = worker
+		}
+	}
+	return yielding
+}
+
+// sumRedundantParts returns the charge of the worker's retired parts of whole, or zero if one of them has fewer than
+// keptCount other copies.
+func sumRedundantParts(whole placement.Version, worker placement.Worker, keptCount int) (charge int64) {
+	for _, part := range whole.ListRetiredParts() {
+		if replica := part.FindReplica(worker); replica.IsZero() || replica.State() != placement.Retired {
+			continue
+		}
+		if part.CountEligible(placement.Retired) <= keptCount {
+			return 0
+		}
+		charge += worker.GetCharge(part)
+	}
+	return charge
+}
+
 // hasCopyListedBy reports whether an eligible copy of version has been listed since commit number or earlier.
 func hasCopyListedBy(version placement.Version, number uint64) bool {
 	return version.HasReplica(func(replica placement.Replica) bool {
