@@ -22,8 +22,9 @@ import (
 // Each node of a role takes the next port of its host.
 var firstPorts = map[pki.Role]int{pki.RoleScheduler: 7400, pki.RoleGateway: 8080, pki.RoleWorker: 10000}
 
-// metricsPortOffset separates a node's metrics port from its main one.
-const metricsPortOffset = 10000
+// metricsPortOffset separates a node's metrics port from its main one. Both stay below 16384, where some hosts start
+// their ephemeral ports.
+const metricsPortOffset = 5000
 
 // Host is a machine that runs the nodes of one role. A machine can be several hosts.
 type Host struct {
