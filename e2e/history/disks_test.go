@@ -4,6 +4,7 @@ package history
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -101,9 +102,46 @@ func (c *cluster) waitUntilIdle() {
 	})
 }
 
-// recordIdleRecovery empties every scheduler's disk while nothing else causes a download.
+// hasMissingExtraReplicas reports whether earlier reads can still cause a download.
+func (c *cluster) hasMissingExtraReplicas() bool {
+	names := []string{"events"}
+	if c.hasRewrites {
+		for _, dataset := range append(slices.Clip(fileDatasets), editedDataset) {
+			names = append(names, dataset.name)
+		}
+	}
+	for _, name := range names {
+		var listing struct {
+			Chunks []struct {
+				TargetCount    int `json:"target_replicas"`
+				AvailableCount int `json:"available_replicas"`
+			}
+		}
+		c.checkError(json.Unmarshal(c.requireCommand("chunk list %s --json", name).stdout, &listing))
+		for _, listed := range listing.Chunks {
+			if listed.AvailableCount < listed.TargetCount {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (c *cluster) recordIdleRecovery() {
-	c.requireCommand("pause rebalance")
+	c.recordFault("idle-recovery", roleScheduler, func() {
+		c.emptyDisks(c.schedulers...)
+		c.startNodes(c.schedulers...)
+		c.waitForSchedulers()
+		c.waitForGateways()
+	})
+	c.waitUntilIdle()
+}
+
+// recordIdleDownloads empties every scheduler's disk while nothing else causes a download.
+// No reader may run, because reads add extra replicas.
+func (c *cluster) recordIdleDownloads() {
+	c.waitForStatus("no gateway reports a read", func(status clusterStatus) bool { return len(status.HotChunks) == 0 })
+	c.waitUntil("no extra replica is missing", func() bool { return !c.hasMissingExtraReplicas() })
 	c.waitUntilIdle()
 	formerFiles, formerBytes := map[*node]map[string]fs.FileInfo{}, map[*node]int{}
 	for _, worker := range c.workers {
@@ -112,13 +150,7 @@ func (c *cluster) recordIdleRecovery() {
 	if slices.Max(slices.Collect(maps.Values(formerBytes))) == 0 {
 		c.checkError(errors.New("no worker reports chunksched_worker_downloaded_bytes_total"))
 	}
-	c.recordFault("idle-recovery", roleScheduler, func() {
-		c.emptyDisks(c.schedulers...)
-		c.startNodes(c.schedulers...)
-		c.waitForSchedulers()
-		c.waitForGateways()
-	})
-	c.waitUntilIdle()
+	c.recordIdleRecovery()
 	for _, worker := range c.workers {
 		download := idleDownload{Worker: worker.name, DownloadedBytes: c.getDownloadedBytes(worker) - formerBytes[worker]}
 		for hash, info := range c.scanDisk(worker) {

@@ -118,6 +118,55 @@ func (c *cluster) requireValidHistory() {
 	}
 }
 
+// newTaskStarter returns a function that runs a task in group, with a generator of its own.
+func newTaskStarter(ctx context.Context, group *sync.WaitGroup, random *rand.Rand) func(func(context.Context, *rand.Rand)) {
+	return func(task func(context.Context, *rand.Rand)) {
+		forked := rand.New(rand.NewPCG(random.Uint64(), 0))
+		group.Go(func() { task(ctx, forked) })
+	}
+}
+
+// startReaders starts the clients of the gateways. The result stops them, and waits for that.
+func (c *cluster) startReaders(random *rand.Rand) (stop func()) {
+	var readers sync.WaitGroup
+	ctx, cancel := context.WithCancel(c.ctx)
+	startReader := newTaskStarter(ctx, &readers, random)
+	for _, gateway := range c.gateways {
+		for _, allowStale := range []bool{false, true} {
+			startReader(func(ctx context.Context, random *rand.Rand) { c.runReader(ctx, random, gateway, allowStale) })
+			startReader(func(ctx context.Context, random *rand.Rand) { c.runEngineReader(ctx, random, gateway, allowStale) })
+		}
+	}
+	startReader(c.runVersionReader)
+	startReader(c.runFeedReader)
+	startReader(c.runSnapshotReader)
+	startReader(c.runFollower)
+	if c.hasRewrites {
+		startReader(c.runParquetReader)
+		startReader(c.runTableReader)
+		for _, gateway := range c.gateways {
+			startReader(func(ctx context.Context, random *rand.Rand) { c.runRangeReader(ctx, random, gateway) })
+		}
+	}
+	return func() { cancel(); readers.Wait() }
+}
+
+// startScanners is startReaders for the observers that read no chunk through a gateway.
+func (c *cluster) startScanners() (stop func()) {
+	var scanners sync.WaitGroup
+	ctx, cancel := context.WithCancel(c.ctx)
+	for _, gateway := range c.gateways {
+		scanners.Go(func() { c.runHolderScanner(ctx, gateway) })
+	}
+	scanners.Go(func() { c.runObserver(ctx) })
+	if c.hasRewrites {
+		scanners.Go(func() { c.runFloorScanner(ctx) })
+		scanners.Go(func() { c.runWholeCopyScanner(ctx) })
+		scanners.Go(func() { c.runSpaceScanner(ctx) })
+	}
+	return func() { cancel(); scanners.Wait() }
+}
+
 func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	c.publishPinnedChunk()
 	if c.upgradeProgram != "" {
@@ -130,49 +179,28 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 		// A separate generator keeps the faults of each seed.
 		c.queryChunkInParts(rand.New(rand.NewPCG(0, 0)))
 	}
-	var readers, writers sync.WaitGroup
-	startTask := func(group *sync.WaitGroup, task func(*rand.Rand)) {
-		forked := rand.New(rand.NewPCG(random.Uint64(), 0))
-		group.Go(func() { task(forked) })
-	}
-	readContext, stopReaders := context.WithCancel(c.ctx)
-	writeContext, stopWriters := context.WithCancel(c.ctx)
-	for _, gateway := range c.gateways {
-		for _, allowStale := range []bool{false, true} {
-			startTask(&readers, func(random *rand.Rand) { c.runReader(readContext, random, gateway, allowStale) })
-			startTask(&readers, func(random *rand.Rand) { c.runEngineReader(readContext, random, gateway, allowStale) })
-		}
-		readers.Go(func() { c.runHolderScanner(readContext, gateway) })
-	}
-	startTask(&readers, func(random *rand.Rand) { c.runVersionReader(readContext, random) })
-	startTask(&readers, func(random *rand.Rand) { c.runFeedReader(readContext, random) })
-	startTask(&readers, func(random *rand.Rand) { c.runSnapshotReader(readContext, random) })
-	startTask(&readers, func(random *rand.Rand) { c.runFollower(readContext, random) })
-	readers.Go(func() { c.runObserver(readContext) })
 	for _, worker := range c.workers {
 		c.scanDisk(worker)
 	}
+	stopScanners, stopReaders := c.startScanners(), c.startReaders(random)
+	var writers sync.WaitGroup
+	writeContext, stopWriters := context.WithCancel(c.ctx)
+	startWriter := newTaskStarter(writeContext, &writers, random)
 	publishers := []func(context.Context, *rand.Rand){c.runPublisher, c.runPublisher, c.runPublisher}
 	if c.hasRewrites {
 		publishers = append(publishers[:0], c.runRewriter,
 			func(ctx context.Context, random *rand.Rand) { c.runFileRewriter(ctx, random, fileDatasets...) },
 			func(ctx context.Context, random *rand.Rand) { c.runFileRewriter(ctx, random, editedDataset) })
-		startTask(&readers, func(random *rand.Rand) { c.runParquetReader(readContext, random) })
-		startTask(&readers, func(random *rand.Rand) { c.runTableReader(readContext, random) })
-		for _, gateway := range c.gateways {
-			startTask(&readers, func(random *rand.Rand) { c.runRangeReader(readContext, random, gateway) })
-		}
-		readers.Go(func() { c.runFloorScanner(readContext) })
-		readers.Go(func() { c.runWholeCopyScanner(readContext) })
-		readers.Go(func() { c.runSpaceScanner(readContext) })
 	}
 	for _, publish := range publishers {
-		startTask(&writers, func(random *rand.Rand) { publish(writeContext, random) })
+		startWriter(publish)
 	}
-	startTask(&writers, func(random *rand.Rand) { c.runAdministrator(writeContext, random) })
-	startTask(&writers, func(random *rand.Rand) { c.runNodeFaults(writeContext, random, c.workers) })
+	startWriter(c.runAdministrator)
+	startWriter(func(ctx context.Context, random *rand.Rand) { c.runNodeFaults(ctx, random, c.workers) })
 	// The last gateway never fails, so it must answer every query that allows stale data.
-	startTask(&writers, func(random *rand.Rand) { c.runNodeFaults(writeContext, random, c.gateways[:gatewayCount-1]) })
+	startWriter(func(ctx context.Context, random *rand.Rand) {
+		c.runNodeFaults(ctx, random, c.gateways[:gatewayCount-1])
+	})
 	for _, f := range faults {
 		sleepFor(c.ctx, 2*time.Second)
 		c.injectSchedulerFault(random, f)
@@ -181,6 +209,11 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	stopWriters()
 	writers.Wait()
 	if c.hasPreconditions {
+		c.requireCommand("pause rebalance")
+		c.waitUntilIdle()
+		stopReaders()
+		c.recordIdleDownloads()
+		stopReaders = c.startReaders(random)
 		c.recordIdleRecovery()
 	}
 	c.waitForGateways()
@@ -192,7 +225,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 		c.requireRelayedBytes()
 	}
 	stopReaders()
-	readers.Wait()
+	stopScanners()
 	c.readSetting()
 	c.recordInvitations()
 	c.probeRevocations(c.revokedNames)

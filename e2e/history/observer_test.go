@@ -16,7 +16,8 @@ type clusterStatus struct {
 	PendingChanges   int `json:"pending_changes"`
 	ChunksBelowFloor int `json:"chunks_below_floor"`
 	Downloads        int
-	AliveWorkers     int `json:"alive_workers"`
+	AliveWorkers     int        `json:"alive_workers"`
+	HotChunks        []struct{} `json:"hot_chunks"`
 	Schedulers       []struct {
 		SafeToRestart bool `json:"safe_to_restart"`
 	}
