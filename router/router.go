@@ -98,6 +98,7 @@ type Router struct {
 	metrics *metrics
 	reads   readCounter
 	served  servedCounter
+	load    loadMeter
 	// dialer is complete before the first view that has a snapshot.
 	dialer workerdial.Dialer
 	// relays is the last list in a heartbeat, or nil.

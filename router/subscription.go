@@ -89,6 +89,7 @@ func (s *subscription) Disconnected(error) {
 func (s *subscription) Send(message *pb.GatewayMessage) {
 	s.publishView()
 	if report := message.GetReport(); report != nil {
+		report.Load = s.load.measureLoad(s.cache, (*Router)(s).getTime())
 		report.RelayAddress, report.OwnerAddress = s.dialer.LocalAddress, s.sharing.address
 	}
 	s.stream.Send(message)

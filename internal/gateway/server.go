@@ -137,6 +137,7 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 		err := s.serveExchange(route, current)
 		if err == nil {
 			observe(codeOK, startedAt, current.sentBytes)
+			current.recordLoad(startedAt, current.status)
 			if s.config.AccessLog {
 				current.logAccess(route.name, nil, startedAt)
 			}
@@ -147,6 +148,7 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 			failure = newProblem(codeClientClosed, "the client closed the connection")
 		}
 		observe(failure.Code, startedAt, current.sentBytes)
+		current.recordLoad(startedAt, failure.Status)
 		if failure.Code == codeClientClosed && !current.headerSent && !request.URL.Query().Has(waitParameter) {
 			s.metrics.abandonedRequests.Inc()
 		}

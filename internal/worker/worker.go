@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/fathom-archive/chunksched/internal/base/ratewindow"
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
@@ -85,6 +86,7 @@ type worker struct {
 	timerDeadline time.Duration
 	transfers     map[uint64]*transfer
 	witnessMark   *witnessMark
+	loadWindow    ratewindow.Window[queryserver.Statistics]
 	// clusterSaved is closed once the last SaveCluster is durable.
 	clusterSaved chan struct{}
 	// reconnecting means that the core has abandoned the current connection.
@@ -352,7 +354,7 @@ func (w *worker) SendReport(report *pb.WorkerReport) {
 		// It must confirm nothing that the next process would forget.
 		report.Witness.Position, report.Witness.Challenge, report.Witness.HasLease, report.Witness.ExtendedLeaseNanoseconds = nil, 0, false, 0
 	}
-	report.Tunnels = w.tunnels.ListAddresses()
+	report.Tunnels, report.Load = w.tunnels.ListAddresses(), w.measureLoad()
 	w.stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Report{Report: report}})
 }
 

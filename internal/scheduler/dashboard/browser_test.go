@@ -4,6 +4,7 @@ import (
 	"image/color"
 	"image/png"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -41,6 +42,22 @@ func TestBrowserShowsEachOf2000Workers(t *testing.T) {
 	assert.Len(t, page.FindAll(".replicas"), 2)
 	page, _ = pagetest.RenderPage(t, url+"gateways", "gateways")
 	assert.Len(t, page.FindAll("tr"), 1+300)
+}
+
+func TestBrowserShowsTheLoadOf2000WorkersAnd300Gateways(t *testing.T) {
+	page, _ := pagetest.RenderPage(t, startDashboard(t, generateFleet(2000))+"load", "load")
+	listCells := func(section string) (cells []string) {
+		for _, cell := range page.FindAll(section)[0].FindAll("tr")[1].FindAll("td") {
+			cells = append(cells, strings.TrimSpace(cell.GetText()))
+		}
+		return cells
+	}
+	assert.Equal(t, []string{"blocks", "77000:78000", "9,000", "1,000", "0", "36 MB/s", "3"}, listCells(".hot"))
+	assert.Equal(t, []string{"op142-11", "eu-west", "210", "0", "8.4 MB/s", "13 MB/s", "67%"}, listCells(".busiest"))
+	assert.Equal(t, []string{"op000-00", "eu", "10", "0", "400 kB/s", "13 MB/s", "saturated"}, listCells(".uplinks"))
+	assert.Equal(t, []string{"edge-200", "us", "130", "4", "0.4 ms", "1,250 ms", "90%", "5.0 MB/s"}, listCells(".latency"))
+	assert.Contains(t, page.GetText(), "39,000 queries/s, of which 4 fail")
+	assert.Len(t, page.FindAll("tr"), 3*(1+15)+1+300)
 }
 
 func TestBrowserShowsSuppliedTextAsText(t *testing.T) {

@@ -175,7 +175,7 @@ func TestUsagePageListsTheWorkersOfAnOperator(t *testing.T) {
 	assert.Regexp(t, `op001-03 \d+ TB-hours 720.0h 3 TB`, page.GetText())
 }
 
-var markupPaths = []string{"", "workers?site=" + neturl.QueryEscape(markup), "gateways", "changes", "change?id=7", "usage", "usage?operator=" + neturl.QueryEscape(markup), "chunk?key=1"}
+var markupPaths = []string{"", "workers?site=" + neturl.QueryEscape(markup), "gateways", "load", "changes", "change?id=7", "usage", "usage?operator=" + neturl.QueryEscape(markup), "chunk?key=1"}
 
 func assertMarkupIsText(t *testing.T, page pagetest.Element) {
 	t.Helper()

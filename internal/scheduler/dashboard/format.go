@@ -3,6 +3,7 @@ package dashboard
 import (
 	"fmt"
 	"html/template"
+	"math"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -21,6 +22,11 @@ var templateFunctions = template.FuncMap{
 	"ratio":          getRatio[int64],
 	"join":           strings.Join,
 	"rate":           func(bytesPerSecond float64) string { return units.FormatSize(int64(bytesPerSecond*3600)) + "/h" },
+	"frequency":      formatFrequency,
+	"throughput":     func(bytesPerSecond float32) string { return units.FormatSize(int64(bytesPerSecond)) + "/s" },
+	"latency":        formatLatency,
+	"hitRate":        formatHitRate,
+	"uplinkUse":      getUplinkUse,
 	"duration":       describe.FormatSeconds,
 	"bytes":          describe.FormatBytes,
 	"byteHours":      describe.FormatByteHours,
@@ -61,6 +67,24 @@ func formatPlural(count any, noun string) (string, error) {
 		noun += "s"
 	}
 	return text + " " + noun, err
+}
+
+// formatFrequency keeps one decimal below 10.
+func formatFrequency(perSecond float32) string {
+	if perSecond < 10 {
+		return humanize.FtoaWithDigits(math.Round(10*float64(perSecond))/10, 1)
+	}
+	return humanize.Comma(int64(math.Round(float64(perSecond))))
+}
+
+func formatLatency(seconds float32) string { return formatFrequency(1000*seconds) + " ms" }
+
+// formatHitRate returns "" for a gateway whose cache had no read.
+func formatHitRate(load *pb.GatewayLoad) string {
+	if load.CacheHitRatio == nil {
+		return ""
+	}
+	return formatPercent(float64(load.GetCacheHitRatio()))
 }
 
 func formatPercent(ratio float64) string { return fmt.Sprintf("%.0f%%", 100*ratio) }

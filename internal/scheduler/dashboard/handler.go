@@ -97,6 +97,7 @@ var pageRoutes = map[string]struct {
 	"":         {"overview", loadOverview},
 	"workers":  {"workers", loadWorkers},
 	"gateways": {"gateways", loadGateways},
+	"load":     {"load", loadQueryLoad},
 	"usage":    {"usage", loadUsage},
 	"changes":  {"changes", loadChanges},
 	"change":   {"change", loadChange},

@@ -201,7 +201,28 @@ func generateFleet(workerCount int) *mockSource {
 		part.Chunk.Start, part.Chunk.End, part.Chunk.Size = 77000+500*index, 77500+500*index, 250e6
 		m.explanation.Versions[1].Parts = append(m.explanation.Versions[1].Parts, part)
 	}
+	m.generateLoad()
 	return m
+}
+
+// generateLoad makes the last worker the busiest, the first one saturated, and edge-200 the slowest gateway.
+func (m *mockSource) generateLoad() {
+	for index, worker := range m.nodes.Workers {
+		rate := 10 + float32(index)/10
+		worker.Load = &pb.WorkerLoad{ReadRate: rate, ByteRate: 40e3 * rate, UplinkCapacity: 12.5e6, UplinkSaturated: index == 0}
+	}
+	for index, gateway := range m.nodes.Gateways {
+		gateway.Load = &pb.GatewayLoad{
+			QueryRate: 130, ByteRate: 5e6, MedianSeconds: 0.0004, P99Seconds: 0.05 + float32(index%7)/1000, CacheHitRatio: new(float32(0.9)),
+		}
+	}
+	m.nodes.Gateways[200].Load.P99Seconds, m.nodes.Gateways[200].Load.FailureRate = 1.25, 4
+	for rank := range int64(20) {
+		rate := 9000 / float32(rank+1)
+		m.status.HotChunks = append(m.status.HotChunks, &pb.HotChunk{
+			Dataset: m.dataset, Start: 77000 + 1000*rank, End: 78000 + 1000*rank, HitRate: rate, ReadRate: rate / 9, ByteRate: 4e3 * rate, ReplicaCount: 3,
+		})
+	}
 }
 
 // markup would add the element #injected if it were interpreted, in text, in an attribute or in an SVG title.
@@ -221,6 +242,7 @@ func generateMarkupFleet() *mockSource {
 	worker.Spec.Site, worker.Problem = markup, markup
 	worker.Status.Route, m.nodes.Gateways[0].RelayAddress = &pb.WorkerRoute{Relays: []*pb.Relay{{Name: markup}}}, markup
 	m.status.Archive.Url, m.status.Schedulers[0].Problem, m.status.Schedulers[0].Remedy = markup, markup, markup
+	m.status.HotChunks[0].Dataset, m.nodes.Gateways[0].Site = markup, markup
 	m.explanation.Versions[1].Parts[0].Replicas[0].WaitingReason = markup
 	version := m.explanation.Versions[0]
 	version.Chunk.Url, version.WaitingReason = markup, markup

@@ -43,6 +43,7 @@ type gatewayTracker struct {
 	renewalDeadline time.Duration
 	transferNumber  uint64
 	oldestReadable  uint64
+	load            *pb.GatewayLoad
 	// hasReported is false for a gateway that is known only from an earlier term.
 	hasReported bool
 	// firstHeardAt is the start of the gateway's process or of this term.
@@ -132,6 +133,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	tracker.ownerAddress = parseRelayAddress(report.GetOwnerAddress())
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported, tracker.transferNumber, tracker.oldestReadable = true, report.GetTransferNumber(), report.GetOldestReadable()
+	tracker.load = report.GetLoad()
 	l.observeGatewayLease(tracker, report.GetBarrierRequested(), now)
 	// A recovery reassigns the IDs of workers.
 	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {

@@ -111,7 +111,7 @@ func (l *leader) describeGateway(processes []*gatewayTracker, now time.Duration)
 	isLagging := slices.ContainsFunc(processes, func(tracker *gatewayTracker) bool { return l.isGatewayLagging(tracker, now) })
 	return &pb.GatewayInfo{
 		Name: latest.name, Applied: latest.applied, Lagging: isLagging, Site: latest.site, RelayAddress: latest.relayAddress,
-		LagSeconds: l.core.commitTimes.GetAgeAbove(latest.applied, now).Seconds(),
+		LagSeconds: l.core.commitTimes.GetAgeAbove(latest.applied, now).Seconds(), Load: latest.load,
 	}
 }
 

@@ -3033,8 +3033,10 @@ type GetStatusResponse struct {
 	// A new leader has yet to review every chunk, or a fenced one lacks the inventories of restarted workers,
 	// so chunks_below_floor and unavailable_chunks may be too low.
 	CountingChunks bool `protobuf:"varint,230,opt,name=counting_chunks,json=countingChunks,proto3" json:"counting_chunks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The 20 that are read most, in that order.
+	HotChunks     []*HotChunk `protobuf:"bytes,60,rep,name=hot_chunks,json=hotChunks,proto3" json:"hot_chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -3394,6 +3396,13 @@ func (x *GetStatusResponse) GetCountingChunks() bool {
 		return x.CountingChunks
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetHotChunks() []*HotChunk {
+	if x != nil {
+		return x.HotChunks
+	}
+	return nil
 }
 
 type PartsStatus struct {
@@ -4079,7 +4088,9 @@ type WorkerInfo struct {
 	Problem string `protobuf:"bytes,13,opt,name=problem,proto3" json:"problem,omitempty"`
 	Revoked bool   `protobuf:"varint,14,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// Time since the first commit above applied, or since this leader's start if that is later.
-	LagSeconds    float64 `protobuf:"fixed64,15,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	LagSeconds float64 `protobuf:"fixed64,15,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	// Absent while it serves nothing, or is not alive.
+	Load          *WorkerLoad `protobuf:"bytes,16,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4219,6 +4230,13 @@ func (x *WorkerInfo) GetLagSeconds() float64 {
 	return 0
 }
 
+func (x *WorkerInfo) GetLoad() *WorkerLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 type GatewayInfo struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4230,7 +4248,8 @@ type GatewayInfo struct {
 	// As in WorkerInfo.
 	LagSeconds float64 `protobuf:"fixed64,6,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// The host:port at which it relays, or empty.
-	RelayAddress  string `protobuf:"bytes,210,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
+	RelayAddress  string       `protobuf:"bytes,210,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
+	Load          *GatewayLoad `protobuf:"bytes,7,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4312,6 +4331,13 @@ func (x *GatewayInfo) GetRelayAddress() string {
 		return x.RelayAddress
 	}
 	return ""
+}
+
+func (x *GatewayInfo) GetLoad() *GatewayLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 type DrainNodeRequest struct {
@@ -5304,7 +5330,7 @@ var File_chunksched_v1_api_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/api.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1echunksched/v1/volunteers.proto\"\x86\x01\n" +
+	"\x17chunksched/v1/api.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/load.proto\x1a\x19chunksched/v1/types.proto\x1a\x1echunksched/v1/volunteers.proto\"\x86\x01\n" +
 	"\x14CreateDatasetRequest\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
@@ -5536,7 +5562,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xe9\x0f\n" +
+	"\x10GetStatusRequest\"\xa1\x10\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -5589,7 +5615,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x12detouring_gateways\x18\xd4\x01 \x03(\tR\x11detouringGateways\x12/\n" +
 	"\x13serves_lost_history\x18\xdc\x01 \x01(\bR\x11servesLostHistory\x12-\n" +
 	"\x12refused_cluster_id\x18\xdd\x01 \x01(\tR\x10refusedClusterId\x12(\n" +
-	"\x0fcounting_chunks\x18\xe6\x01 \x01(\bR\x0ecountingChunksJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\x92\x01\n" +
+	"\x0fcounting_chunks\x18\xe6\x01 \x01(\bR\x0ecountingChunks\x126\n" +
+	"\n" +
+	"hot_chunks\x18< \x03(\v2\x17.chunksched.v1.HotChunkR\thotChunksJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\x92\x01\n" +
 	"\vPartsStatus\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x12!\n" +
 	"\fsplit_chunks\x18\x03 \x01(\x03R\vsplitChunks\x12\x1d\n" +
@@ -5640,7 +5668,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"schedulers\x18\x01 \x03(\v2\x1c.chunksched.v1.SchedulerInfoR\n" +
 	"schedulers\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.chunksched.v1.WorkerInfoR\aworkers\x126\n" +
-	"\bgateways\x18\x03 \x03(\v2\x1a.chunksched.v1.GatewayInfoR\bgateways\"\x98\x04\n" +
+	"\bgateways\x18\x03 \x03(\v2\x1a.chunksched.v1.GatewayInfoR\bgateways\"\xc7\x04\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -5660,8 +5688,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\aproblem\x18\r \x01(\tR\aproblem\x12\x18\n" +
 	"\arevoked\x18\x0e \x01(\bR\arevoked\x12\x1f\n" +
 	"\vlag_seconds\x18\x0f \x01(\x01R\n" +
-	"lagSecondsB\x10\n" +
-	"\x0e_download_rate\"\xc8\x01\n" +
+	"lagSeconds\x12-\n" +
+	"\x04load\x18\x10 \x01(\v2\x19.chunksched.v1.WorkerLoadR\x04loadB\x10\n" +
+	"\x0e_download_rate\"\xf8\x01\n" +
 	"\vGatewayInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
@@ -5670,7 +5699,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x06silent\x18\x05 \x01(\bR\x06silent\x12\x1f\n" +
 	"\vlag_seconds\x18\x06 \x01(\x01R\n" +
 	"lagSeconds\x12$\n" +
-	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\"~\n" +
+	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\x12.\n" +
+	"\x04load\x18\a \x01(\v2\x1a.chunksched.v1.GatewayLoadR\x04load\"~\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aundrain\x18\x02 \x01(\bR\aundrain\x12\x17\n" +
@@ -5881,19 +5911,22 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(Liveness)(0),                    // 89: chunksched.v1.Liveness
 	(ReplicaState)(0),                // 90: chunksched.v1.ReplicaState
 	(Reason)(0),                      // 91: chunksched.v1.Reason
-	(*WorkerSpec)(nil),               // 92: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),             // 93: chunksched.v1.WorkerStatus
-	(*Settings)(nil),                 // 94: chunksched.v1.Settings
-	(*RevokeOperatorRequest)(nil),    // 95: chunksched.v1.RevokeOperatorRequest
-	(*CreateInvitationRequest)(nil),  // 96: chunksched.v1.CreateInvitationRequest
-	(*ListInvitationsRequest)(nil),   // 97: chunksched.v1.ListInvitationsRequest
-	(*RevokeInvitationRequest)(nil),  // 98: chunksched.v1.RevokeInvitationRequest
-	(*GetUsageRequest)(nil),          // 99: chunksched.v1.GetUsageRequest
-	(*RevokeOperatorResponse)(nil),   // 100: chunksched.v1.RevokeOperatorResponse
-	(*CreateInvitationResponse)(nil), // 101: chunksched.v1.CreateInvitationResponse
-	(*ListInvitationsResponse)(nil),  // 102: chunksched.v1.ListInvitationsResponse
-	(*RevokeInvitationResponse)(nil), // 103: chunksched.v1.RevokeInvitationResponse
-	(*GetUsageResponse)(nil),         // 104: chunksched.v1.GetUsageResponse
+	(*HotChunk)(nil),                 // 92: chunksched.v1.HotChunk
+	(*WorkerSpec)(nil),               // 93: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),             // 94: chunksched.v1.WorkerStatus
+	(*WorkerLoad)(nil),               // 95: chunksched.v1.WorkerLoad
+	(*GatewayLoad)(nil),              // 96: chunksched.v1.GatewayLoad
+	(*Settings)(nil),                 // 97: chunksched.v1.Settings
+	(*RevokeOperatorRequest)(nil),    // 98: chunksched.v1.RevokeOperatorRequest
+	(*CreateInvitationRequest)(nil),  // 99: chunksched.v1.CreateInvitationRequest
+	(*ListInvitationsRequest)(nil),   // 100: chunksched.v1.ListInvitationsRequest
+	(*RevokeInvitationRequest)(nil),  // 101: chunksched.v1.RevokeInvitationRequest
+	(*GetUsageRequest)(nil),          // 102: chunksched.v1.GetUsageRequest
+	(*RevokeOperatorResponse)(nil),   // 103: chunksched.v1.RevokeOperatorResponse
+	(*CreateInvitationResponse)(nil), // 104: chunksched.v1.CreateInvitationResponse
+	(*ListInvitationsResponse)(nil),  // 105: chunksched.v1.ListInvitationsResponse
+	(*RevokeInvitationResponse)(nil), // 106: chunksched.v1.RevokeInvitationResponse
+	(*GetUsageResponse)(nil),         // 107: chunksched.v1.GetUsageResponse
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
 	82,  // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
@@ -5939,99 +5972,102 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	50,  // 40: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
 	48,  // 41: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
 	47,  // 42: chunksched.v1.GetStatusResponse.parts:type_name -> chunksched.v1.PartsStatus
-	52,  // 43: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	52,  // 44: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	57,  // 45: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	58,  // 46: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	92,  // 47: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	93,  // 48: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	94,  // 49: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	94,  // 50: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	94,  // 51: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	84,  // 52: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
-	0,   // 53: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,   // 54: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,   // 55: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,   // 56: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	19,  // 57: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	21,  // 58: chunksched.v1.SchedulerService.ConfirmUpload:input_type -> chunksched.v1.ConfirmUploadRequest
-	24,  // 59: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	14,  // 60: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	9,   // 61: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
-	11,  // 62: chunksched.v1.SchedulerService.CheckChunks:input_type -> chunksched.v1.CheckChunksRequest
-	16,  // 63: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	26,  // 64: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
-	28,  // 65: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	30,  // 66: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	33,  // 67: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	35,  // 68: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	37,  // 69: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	39,  // 70: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	43,  // 71: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	45,  // 72: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	53,  // 73: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	55,  // 74: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	59,  // 75: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	61,  // 76: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	63,  // 77: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	95,  // 78: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
-	96,  // 79: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
-	97,  // 80: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
-	98,  // 81: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
-	99,  // 82: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
-	65,  // 83: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	67,  // 84: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	69,  // 85: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	71,  // 86: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	73,  // 87: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	73,  // 88: chunksched.v1.SchedulerService.RestoreAsCopy:input_type -> chunksched.v1.RestoreRequest
-	75,  // 89: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
-	75,  // 90: chunksched.v1.SchedulerService.DeclareCopy:input_type -> chunksched.v1.RecoveryRequest
-	75,  // 91: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
-	1,   // 92: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,   // 93: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,   // 94: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,   // 95: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	20,  // 96: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	22,  // 97: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
-	25,  // 98: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	15,  // 99: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	10,  // 100: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
-	13,  // 101: chunksched.v1.SchedulerService.CheckChunks:output_type -> chunksched.v1.CheckChunksResponse
-	17,  // 102: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	27,  // 103: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	29,  // 104: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	31,  // 105: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	34,  // 106: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	36,  // 107: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	38,  // 108: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	40,  // 109: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	44,  // 110: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	46,  // 111: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	54,  // 112: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	56,  // 113: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	60,  // 114: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	62,  // 115: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	64,  // 116: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	100, // 117: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
-	101, // 118: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
-	102, // 119: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
-	103, // 120: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
-	104, // 121: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
-	66,  // 122: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	68,  // 123: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	70,  // 124: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	72,  // 125: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	74,  // 126: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	74,  // 127: chunksched.v1.SchedulerService.RestoreAsCopy:output_type -> chunksched.v1.RestoreResponse
-	76,  // 128: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
-	76,  // 129: chunksched.v1.SchedulerService.DeclareCopy:output_type -> chunksched.v1.RecoveryResponse
-	76,  // 130: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
-	92,  // [92:131] is the sub-list for method output_type
-	53,  // [53:92] is the sub-list for method input_type
-	53,  // [53:53] is the sub-list for extension type_name
-	53,  // [53:53] is the sub-list for extension extendee
-	0,   // [0:53] is the sub-list for field type_name
+	92,  // 43: chunksched.v1.GetStatusResponse.hot_chunks:type_name -> chunksched.v1.HotChunk
+	52,  // 44: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	52,  // 45: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	57,  // 46: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	58,  // 47: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	93,  // 48: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	94,  // 49: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	95,  // 50: chunksched.v1.WorkerInfo.load:type_name -> chunksched.v1.WorkerLoad
+	96,  // 51: chunksched.v1.GatewayInfo.load:type_name -> chunksched.v1.GatewayLoad
+	97,  // 52: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	97,  // 53: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	97,  // 54: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	84,  // 55: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
+	0,   // 56: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,   // 57: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,   // 58: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,   // 59: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	19,  // 60: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	21,  // 61: chunksched.v1.SchedulerService.ConfirmUpload:input_type -> chunksched.v1.ConfirmUploadRequest
+	24,  // 62: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	14,  // 63: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	9,   // 64: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
+	11,  // 65: chunksched.v1.SchedulerService.CheckChunks:input_type -> chunksched.v1.CheckChunksRequest
+	16,  // 66: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	26,  // 67: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
+	28,  // 68: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	30,  // 69: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	33,  // 70: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	35,  // 71: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	37,  // 72: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	39,  // 73: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	43,  // 74: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	45,  // 75: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	53,  // 76: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	55,  // 77: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	59,  // 78: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	61,  // 79: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	63,  // 80: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	98,  // 81: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
+	99,  // 82: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
+	100, // 83: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
+	101, // 84: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
+	102, // 85: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
+	65,  // 86: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	67,  // 87: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	69,  // 88: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	71,  // 89: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	73,  // 90: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	73,  // 91: chunksched.v1.SchedulerService.RestoreAsCopy:input_type -> chunksched.v1.RestoreRequest
+	75,  // 92: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
+	75,  // 93: chunksched.v1.SchedulerService.DeclareCopy:input_type -> chunksched.v1.RecoveryRequest
+	75,  // 94: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
+	1,   // 95: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,   // 96: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,   // 97: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,   // 98: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	20,  // 99: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	22,  // 100: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
+	25,  // 101: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	15,  // 102: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	10,  // 103: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
+	13,  // 104: chunksched.v1.SchedulerService.CheckChunks:output_type -> chunksched.v1.CheckChunksResponse
+	17,  // 105: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	27,  // 106: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	29,  // 107: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	31,  // 108: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	34,  // 109: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	36,  // 110: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	38,  // 111: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	40,  // 112: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	44,  // 113: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	46,  // 114: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	54,  // 115: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	56,  // 116: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	60,  // 117: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	62,  // 118: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	64,  // 119: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	103, // 120: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
+	104, // 121: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
+	105, // 122: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
+	106, // 123: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
+	107, // 124: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
+	66,  // 125: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	68,  // 126: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	70,  // 127: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	72,  // 128: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	74,  // 129: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	74,  // 130: chunksched.v1.SchedulerService.RestoreAsCopy:output_type -> chunksched.v1.RestoreResponse
+	76,  // 131: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
+	76,  // 132: chunksched.v1.SchedulerService.DeclareCopy:output_type -> chunksched.v1.RecoveryResponse
+	76,  // 133: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
+	95,  // [95:134] is the sub-list for method output_type
+	56,  // [56:95] is the sub-list for method input_type
+	56,  // [56:56] is the sub-list for extension type_name
+	56,  // [56:56] is the sub-list for extension extendee
+	0,   // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -6039,6 +6075,7 @@ func file_chunksched_v1_api_proto_init() {
 	if File_chunksched_v1_api_proto != nil {
 		return
 	}
+	file_chunksched_v1_load_proto_init()
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_volunteers_proto_init()
 	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}

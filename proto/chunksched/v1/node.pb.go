@@ -1768,8 +1768,10 @@ type WorkerReport struct {
 	Tunnels []string `protobuf:"bytes,210,rep,name=tunnels,proto3" json:"tunnels,omitempty"`
 	// The one that is on the worker's disk.
 	SignedPosition []byte `protobuf:"bytes,700,opt,name=signed_position,json=signedPosition,proto3" json:"signed_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent while it serves nothing.
+	Load          *WorkerLoad `protobuf:"bytes,60,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerReport) Reset() {
@@ -2008,6 +2010,13 @@ func (x *WorkerReport) GetTunnels() []string {
 func (x *WorkerReport) GetSignedPosition() []byte {
 	if x != nil {
 		return x.SignedPosition
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetLoad() *WorkerLoad {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -3379,7 +3388,8 @@ type GatewayReport struct {
 	// The host:port at which it can own hot blocks, or empty.
 	OwnerAddress string `protobuf:"bytes,211,opt,name=owner_address,json=ownerAddress,proto3" json:"owner_address,omitempty"`
 	// Its queries may read the versions that were replaced after this snapshot, now or later. Zero if it has no snapshot, and from v0.4.0.
-	OldestReadable uint64 `protobuf:"varint,520,opt,name=oldest_readable,json=oldestReadable,proto3" json:"oldest_readable,omitempty"`
+	OldestReadable uint64       `protobuf:"varint,520,opt,name=oldest_readable,json=oldestReadable,proto3" json:"oldest_readable,omitempty"`
+	Load           *GatewayLoad `protobuf:"bytes,60,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3538,6 +3548,13 @@ func (x *GatewayReport) GetOldestReadable() uint64 {
 		return x.OldestReadable
 	}
 	return 0
+}
+
+func (x *GatewayReport) GetLoad() *GatewayLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 type VersionReads struct {
@@ -5441,7 +5458,7 @@ var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xa4\x03\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/load.proto\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xa4\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -5584,7 +5601,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x126\n" +
-	"\aholders\x18\x04 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\aholders\"\xdd\t\n" +
+	"\aholders\x18\x04 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\aholders\"\x8c\n" +
+	"\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -5619,7 +5637,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\bcapacity\x18\xc8\x01 \x01(\x03R\bcapacity\x127\n" +
 	"\awitness\x18\x98\x01 \x01(\v2\x1c.chunksched.v1.WitnessReportR\awitness\x12\x19\n" +
 	"\atunnels\x18\xd2\x01 \x03(\tR\atunnels\x12(\n" +
-	"\x0fsigned_position\x18\xbc\x05 \x01(\fR\x0esignedPositionB\x16\n" +
+	"\x0fsigned_position\x18\xbc\x05 \x01(\fR\x0esignedPosition\x12-\n" +
+	"\x04load\x18< \x01(\v2\x19.chunksched.v1.WorkerLoadR\x04loadB\x16\n" +
 	"\x14_assignment_checksumJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
 	"\vWorkerFault\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
@@ -5707,7 +5726,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aholders\x18\x03 \x03(\rR\aholders\"=\n" +
 	"\x0eUpdateFragment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x86\a\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xb6\a\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -5727,7 +5746,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0ftransfer_number\x18\xb4\x01 \x01(\x04R\x0etransferNumber\x12$\n" +
 	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\x12$\n" +
 	"\rowner_address\x18\xd3\x01 \x01(\tR\fownerAddress\x12(\n" +
-	"\x0foldest_readable\x18\x88\x04 \x01(\x04R\x0eoldestReadableJ\x04\b\a\x10\bJ\x04\b\n" +
+	"\x0foldest_readable\x18\x88\x04 \x01(\x04R\x0eoldestReadable\x12.\n" +
+	"\x04load\x18< \x01(\v2\x1a.chunksched.v1.GatewayLoadR\x04loadJ\x04\b\a\x10\bJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x11\x10\x12J\x06\b\xbe\x01\x10\xbf\x01J\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"\xa8\x01\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -6022,14 +6042,16 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(Reason)(0),                            // 75: chunksched.v1.Reason
 	(*PartClaims)(nil),                     // 76: chunksched.v1.PartClaims
 	(*WorkerSpec)(nil),                     // 77: chunksched.v1.WorkerSpec
-	(TransferSource)(0),                    // 78: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),            // 79: google.protobuf.Duration
-	(*Dataset)(nil),                        // 80: chunksched.v1.Dataset
-	(ChunkFormat)(0),                       // 81: chunksched.v1.ChunkFormat
-	(Liveness)(0),                          // 82: chunksched.v1.Liveness
-	(*Relay)(nil),                          // 83: chunksched.v1.Relay
-	(ObjectState)(0),                       // 84: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),                   // 85: chunksched.v1.AcceptSchema
+	(*WorkerLoad)(nil),                     // 78: chunksched.v1.WorkerLoad
+	(TransferSource)(0),                    // 79: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),            // 80: google.protobuf.Duration
+	(*GatewayLoad)(nil),                    // 81: chunksched.v1.GatewayLoad
+	(*Dataset)(nil),                        // 82: chunksched.v1.Dataset
+	(ChunkFormat)(0),                       // 83: chunksched.v1.ChunkFormat
+	(Liveness)(0),                          // 84: chunksched.v1.Liveness
+	(*Relay)(nil),                          // 85: chunksched.v1.Relay
+	(ObjectState)(0),                       // 86: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),                   // 87: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	5,   // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
@@ -6067,93 +6089,95 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	23,  // 32: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	20,  // 33: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
 	11,  // 34: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
-	0,   // 35: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,   // 36: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	78,  // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	45,  // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	32,  // 39: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	17,  // 40: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,   // 41: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	40,  // 42: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	6,   // 43: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	42,  // 44: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	9,   // 45: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	8,   // 46: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	5,   // 47: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	39,  // 48: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	37,  // 49: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
-	35,  // 50: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
-	36,  // 51: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
-	38,  // 52: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
-	41,  // 53: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	79,  // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	20,  // 55: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	20,  // 56: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	20,  // 57: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	20,  // 58: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	69,  // 59: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	80,  // 60: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	45,  // 61: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	46,  // 62: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	44,  // 63: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	43,  // 64: chunksched.v1.SnapshotDelta.replica_updates:type_name -> chunksched.v1.ReplicaUpdate
-	81,  // 65: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	82,  // 66: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	83,  // 67: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	81,  // 68: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	52,  // 69: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	19,  // 70: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	40,  // 71: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	48,  // 72: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	3,   // 73: chunksched.v1.ReportBatch.uncovered_positions:type_name -> chunksched.v1.Position
-	84,  // 74: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	81,  // 75: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	85,  // 76: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	65,  // 77: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	66,  // 78: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	51,  // 79: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	67,  // 80: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	50,  // 81: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
-	75,  // 82: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
-	74,  // 83: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	74,  // 84: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	74,  // 85: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	68,  // 86: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	74,  // 87: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	32,  // 88: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	83,  // 89: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	83,  // 90: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	12,  // 91: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	33,  // 92: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	24,  // 93: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	26,  // 94: chunksched.v1.NodeService.ReadCachedObject:input_type -> chunksched.v1.ReadCachedObjectRequest
-	30,  // 95: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	47,  // 96: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	54,  // 97: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
-	28,  // 98: chunksched.v1.PeerService.CacheObjectPiece:input_type -> chunksched.v1.ObjectPiece
-	56,  // 99: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	58,  // 100: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	59,  // 101: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	61,  // 102: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	63,  // 103: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	13,  // 104: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	34,  // 105: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	25,  // 106: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	27,  // 107: chunksched.v1.NodeService.ReadCachedObject:output_type -> chunksched.v1.ReadCachedObjectResponse
-	31,  // 108: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	53,  // 109: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	55,  // 110: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
-	29,  // 111: chunksched.v1.PeerService.CacheObjectPiece:output_type -> chunksched.v1.CacheObjectPieceResponse
-	57,  // 112: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	48,  // 113: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	60,  // 114: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	62,  // 115: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	64,  // 116: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	104, // [104:117] is the sub-list for method output_type
-	91,  // [91:104] is the sub-list for method input_type
-	91,  // [91:91] is the sub-list for extension type_name
-	91,  // [91:91] is the sub-list for extension extendee
-	0,   // [0:91] is the sub-list for field type_name
+	78,  // 35: chunksched.v1.WorkerReport.load:type_name -> chunksched.v1.WorkerLoad
+	0,   // 36: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,   // 37: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	79,  // 38: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	45,  // 39: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	32,  // 40: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	17,  // 41: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,   // 42: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	40,  // 43: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	6,   // 44: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	42,  // 45: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	9,   // 46: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	8,   // 47: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	5,   // 48: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
+	39,  // 49: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	37,  // 50: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
+	35,  // 51: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
+	36,  // 52: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
+	38,  // 53: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
+	41,  // 54: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	80,  // 55: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	20,  // 56: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	20,  // 57: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	20,  // 58: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	20,  // 59: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	81,  // 60: chunksched.v1.GatewayReport.load:type_name -> chunksched.v1.GatewayLoad
+	69,  // 61: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	82,  // 62: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	45,  // 63: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	46,  // 64: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	44,  // 65: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	43,  // 66: chunksched.v1.SnapshotDelta.replica_updates:type_name -> chunksched.v1.ReplicaUpdate
+	83,  // 67: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	84,  // 68: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	85,  // 69: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	83,  // 70: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	52,  // 71: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	19,  // 72: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	40,  // 73: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	48,  // 74: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	3,   // 75: chunksched.v1.ReportBatch.uncovered_positions:type_name -> chunksched.v1.Position
+	86,  // 76: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	83,  // 77: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	87,  // 78: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	65,  // 79: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	66,  // 80: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	51,  // 81: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	67,  // 82: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	50,  // 83: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
+	75,  // 84: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
+	74,  // 85: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	74,  // 86: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	74,  // 87: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	68,  // 88: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	74,  // 89: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	32,  // 90: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	85,  // 91: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	85,  // 92: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	12,  // 93: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	33,  // 94: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	24,  // 95: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	26,  // 96: chunksched.v1.NodeService.ReadCachedObject:input_type -> chunksched.v1.ReadCachedObjectRequest
+	30,  // 97: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	47,  // 98: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	54,  // 99: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
+	28,  // 100: chunksched.v1.PeerService.CacheObjectPiece:input_type -> chunksched.v1.ObjectPiece
+	56,  // 101: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	58,  // 102: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	59,  // 103: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	61,  // 104: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	63,  // 105: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	13,  // 106: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	34,  // 107: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	25,  // 108: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	27,  // 109: chunksched.v1.NodeService.ReadCachedObject:output_type -> chunksched.v1.ReadCachedObjectResponse
+	31,  // 110: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	53,  // 111: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	55,  // 112: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
+	29,  // 113: chunksched.v1.PeerService.CacheObjectPiece:output_type -> chunksched.v1.CacheObjectPieceResponse
+	57,  // 114: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	48,  // 115: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	60,  // 116: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	62,  // 117: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	64,  // 118: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	106, // [106:119] is the sub-list for method output_type
+	93,  // [93:106] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -6161,6 +6185,7 @@ func file_chunksched_v1_node_proto_init() {
 	if File_chunksched_v1_node_proto != nil {
 		return
 	}
+	file_chunksched_v1_load_proto_init()
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
 	file_chunksched_v1_node_proto_msgTypes[7].OneofWrappers = []any{}
