@@ -39,8 +39,10 @@ type checker struct {
 
 	changeTracker
 	// decisionSequences has the catalog sequence of each decided change, by ID.
-	decisionSequences map[uint64]uint64
-	unfinishedWork    []workProgress
+	// Only cycles of pipelineTerm have taken a number since pipelineBase.
+	pipelineTerm, pipelineBase uint64
+	decisionSequences          map[uint64]uint64
+	unfinishedWork             []workProgress
 	// movedBytes is the total that workers have received.
 	movedBytes int64
 }
@@ -90,7 +92,14 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 		return
 	}
 	previous := c.newest
-	if cycle := entry.command.GetCycle(); cycle != nil && (cycle.Term != entry.term || cycle.Base != previous.Number()) {
+	cycle := entry.command.GetCycle()
+	if cycle == nil || entry.term != c.pipelineTerm {
+		c.pipelineTerm, c.pipelineBase = entry.term, previous.Number()
+	}
+	if cycle == nil {
+		c.pipelineBase = delta.Number
+	} else if isPipelined := cycle.IsPipelined && c.pipelineBase <= cycle.Base && cycle.Base < previous.Number(); cycle.Term != entry.term ||
+		cycle.Base != previous.Number() && !isPipelined {
 		c.addViolation("P4", "a cycle of term %d on number %d was published in term %d on number %d", cycle.Term, cycle.Base, entry.term, previous.Number())
 	}
 	if delta.Base != previous.Number() || delta.Number != delta.Base+1 {

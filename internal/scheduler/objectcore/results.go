@@ -73,7 +73,8 @@ func (t *Tracker) ReceiveReport(
 func (t *Tracker) AddOperations(step *planner.Step) {
 	dirty := t.dirty
 	t.dirty, t.reviewedAt = nil, step.Now
-	step.ValidatedVersions, t.validated, step.ExplainMissingValidation = t.validated, nil, t.explainMissingValidation
+	t.DescribeValidations(step)
+	step.ValidatedVersions, t.validated = t.validated, nil
 	for _, task := range dirty {
 		task.isDirty, task.undoHashDeadline = false, cmp.Or(task.undoHashDeadline, step.Now+undoHashTimeout)
 		if t.tasks[task.version] != task {
@@ -95,6 +96,11 @@ func (t *Tracker) AddOperations(step *planner.Step) {
 	}
 	t.StartChecks()
 	step.PendingReadBytes = t.sumPendingReadBytes()
+}
+
+// DescribeValidations is all that a partial step needs of AddOperations.
+func (t *Tracker) DescribeValidations(step *planner.Step) {
+	step.ExplainMissingValidation = t.explainMissingValidation
 }
 
 // addResult reports whether the report is still needed, because the step may be fenced.

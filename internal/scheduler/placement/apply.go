@@ -57,6 +57,9 @@ func (s *State) Apply(term uint64, command *pb.Command) *Result {
 		result.Err = s.dispatchCommand(command)
 	}
 	s.commitTransaction()
+	if result.Delta != nil && command.GetCycle() == nil && s.CommandVersion() >= 6 {
+		s.fenceNumber = s.number
+	}
 	return result
 }
 

@@ -44,6 +44,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 		header: &pb.CheckpointHeader{
 			Number: s.number, Term: s.term, Watermark: s.watermark, LastWorker: s.lastWorker, HistoryStart: s.historyStart, Restoring: s.restoring, RecoveryEnd: s.recoveryEnd,
 			Gateways: s.gateways, SilentGateways: s.silentGateways, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
+			FenceNumber:                 s.fenceNumber,
 			ExtendedLeaseEndNanoseconds: int64(s.extendedLeaseEnd),
 			UsageHourUnixSeconds:        s.usageHour, ServedBatches: s.servedBatches,
 		},

@@ -52,7 +52,9 @@ func (s *State) checkFence(cycle *pb.Cycle) error {
 	if cycle == nil {
 		return nil
 	}
-	if cycle.GetTerm() != s.term || cycle.GetBase() != s.number {
+	base := cycle.GetBase()
+	isCurrent := base == s.number || cycle.GetIsPipelined() && s.fenceNumber <= base && base < s.number
+	if cycle.GetTerm() != s.term || !isCurrent {
 		return catalog.Errorf(catalog.Conflict, "cycle of term %d on number %d is fenced: the term is %d and the number is %d",
 			cycle.GetTerm(), cycle.GetBase(), s.term, s.number)
 	}

@@ -118,6 +118,7 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.number, s.term, s.watermark = header.GetNumber(), header.GetTerm(), header.GetWatermark()
 	s.lastWorker, s.historyStart, s.restoring, s.recoveryEnd = header.GetLastWorker(), header.GetHistoryStart(), header.GetRestoring(), header.GetRecoveryEnd()
 	s.usageHour, s.servedBatches = header.GetUsageHourUnixSeconds(), header.GetServedBatches()
+	s.fenceNumber = header.GetFenceNumber()
 	s.gateways, s.silentGateways = header.GetGateways(), header.GetSilentGateways()
 	s.elapsed, s.commitTimes = time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
 	s.extendedLeaseEnd = time.Duration(header.GetExtendedLeaseEndNanoseconds())

@@ -26,6 +26,26 @@ func TestCycleIsFencedByTermAndBase(t *testing.T) {
 	}
 }
 
+func TestPipelinedCycleIsFencedOnlyByOtherCommands(t *testing.T) {
+	f := placementtest.New(t, nil)
+	workers := f.AddWorkers(3, 100)
+	drainWorker := func(index int, term, base uint64) error {
+		operation := f.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[index])
+		cycle := &pb.Cycle{Term: term, Base: base, IsPipelined: true, Operations: []*pb.Operation{operation}}
+		return f.Run(&pb.Command{Command: &pb.Command_Cycle{Cycle: cycle}}).Err
+	}
+	base := f.Number()
+	require.NoError(t, drainWorker(0, f.Term, base))
+	require.ErrorContains(t, drainWorker(1, f.Term-1, base), "fenced")
+	require.ErrorContains(t, drainWorker(1, f.Term, f.Number()+1), "fenced")
+	require.NoError(t, drainWorker(1, f.Term, base))
+
+	base = f.Number()
+	f.MustRun(placement.NewEffectCommand(catalog.NewSettingsEffect(map[string]string{"grace_window": "1h"})))
+	require.ErrorContains(t, drainWorker(2, f.Term, base), "fenced")
+	assert.False(t, workers[2].IsDraining())
+}
+
 func TestPublicationNeedsFloorOnConnectedWorkersOfDistinctOperators(t *testing.T) {
 	f := placementtest.New(t, nil)
 	workers := f.AddWorkers(3, 100)

@@ -29,6 +29,8 @@ type State struct {
 	routedSettings settings.Settings
 
 	number uint64
+	// fenceNumber is the least base of a pipelined cycle; see pb.CheckpointHeader.
+	fenceNumber uint64
 	// term is the Raft term of the last command.
 	term      uint64
 	watermark uint64

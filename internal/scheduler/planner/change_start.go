@@ -48,7 +48,9 @@ func (t *changeTracker) startChanges() {
 	t.rankAppendBacklogs()
 	t.retryPostponedChanges()
 	for i, reason := range changeReasons {
-		t.startWaitingChanges(t.waiting[i], reason)
+		if !t.Step.IsPartial || reason != priority.BulkChange {
+			t.startWaitingChanges(t.waiting[i], reason)
+		}
 	}
 }
 

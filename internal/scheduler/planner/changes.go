@@ -41,7 +41,7 @@ type changeTask struct {
 	canUseReserve bool
 	// correctionCount is its part of changeTracker.correctionCounts.
 	correctionCount int
-	// isStarted includes a start that the last step proposed.
+	// isStarted includes the start of an unapplied step.
 	isStarted     bool
 	waitingReason string
 	// retryAt is the end of its last postponement.
@@ -99,7 +99,7 @@ type changeTracker struct {
 	timers  keyqueue.Timers[*changeTask]
 	// publishable holds the changes that may be ready.
 	publishable changeSet
-	// proposed holds the changes on which the last step had an operation.
+	// proposed holds the changes with an operation that resynchronizeChanges has not yet seen applied.
 	proposed []*changeTask
 	// reservedBytes is the part of the started changes' footprints not yet assigned.
 	reservedBytes int64
@@ -283,13 +283,18 @@ func (t *changeTracker) proposeOnChange(current *changeTask, kind pb.OperationKi
 
 // resynchronizeChanges corrects the bookkeeping for operations that took no effect.
 func (t *changeTracker) resynchronizeChanges() {
-	for _, current := range t.proposed {
+	proposed := t.proposed
+	t.proposed = nil
+	for _, current := range proposed {
+		if t.IsUnapplied(current.proposedIn) {
+			t.proposed = append(t.proposed, current)
+			continue
+		}
 		t.observeChange(current.change)
 		if current.isStarted {
 			t.publishable.Set(current.change.ID(), current)
 		}
 	}
-	t.proposed = nil
 }
 
 func (t *changeTracker) failChange(task *task, message string) {
@@ -358,6 +363,8 @@ func (t *changeTracker) publishChanges() {
 			continue
 		}
 		switch {
+		case current.proposedIn != t.StepCount && t.IsUnapplied(current.proposedIn):
+			// resynchronizeChanges brings it back.
 		case change.IsDecisionArchived(t.Step.ArchivedSequence):
 			t.proposeOnChange(current, placement.OpPublishChange, "")
 			t.enqueueJoins(change)

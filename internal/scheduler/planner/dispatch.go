@@ -26,6 +26,8 @@ type dispatcher struct {
 	awaitingSpace keyqueue.Queue[uint64, *task]
 	// largestBlockedSize is the highest among the demands that the current step left waiting.
 	largestBlockedSize int64
+	// isBacklogged marks the queues in which a step has left a demand.
+	isBacklogged [priority.Count]bool
 }
 
 // The rest of a dataset's demands is left for the next step once this many have found
@@ -59,6 +61,7 @@ func (d *dispatcher) serveDemands() {
 		if !d.isDeferred(reason) {
 			d.serveQueue(reason)
 		}
+		d.isBacklogged[reason] = d.queues.byReason[reason].length > 0
 	}
 }
 
@@ -171,7 +174,7 @@ const (
 func (d *dispatcher) serveDemand(task *task, reason pb.Reason, freeSeconds float64) demandOutcome {
 	version := task.version
 	if task.reviewedIn != d.StepCount {
-		if task.isDirty {
+		if task.isDirty || d.IsUnapplied(task.proposedIn) {
 			// Its review is overdue, and may find that it needs nothing.
 			return demandBlocked
 		}

@@ -46,7 +46,7 @@ const (
 )
 
 // Planner plans for one term of one leader. The caller passes every commit to
-// ObserveCommit, and calls Plan only once the previous step is applied or rejected.
+// ObserveCommit, and names the unapplied steps in each Step.
 type Planner struct {
 	*planning.Context
 	fleet       *fleet.Fleet
@@ -207,6 +207,8 @@ func (p *Planner) ResumeTimers(timers *pb.LeaderTimers) {
 func (p *Planner) Plan(step *Step) {
 	p.Step, p.Now, p.Settings = step, step.Now, p.State.Settings()
 	p.StepCount++
+	step.Number = p.StepCount
+	defer p.tasks.recordProposals()
 	p.VisitsLeft, p.splitter.lateTasks, p.PublishedSplits = maxVisitsPerStep, nil, nil
 	freeBytes := p.fleet.Operators.TotalFree
 	p.fleet.Refresh(p.changes.getPendingWork())
@@ -216,6 +218,10 @@ func (p *Planner) Plan(step *Step) {
 	p.tasks.collectConfirmations()
 	p.fleet.StartStep()
 	p.changes.updateReserve()
+	if step.IsPartial {
+		p.planPartialStep()
+		return
+	}
 	p.balancer.resumeRelistings()
 	if p.State.IsRestoring() {
 		p.planRecovery(step)

@@ -27,7 +27,7 @@ type replicaSummary struct {
 
 // getState returns the state of a replica once the current step's reports are recorded.
 func (t *taskTable) getState(version placement.Version, replica placement.Replica) pb.ReplicaState {
-	if replica.State() == placement.Assigned && t.confirming[replicaKey{version.ID(), replica.Worker().ID()}] {
+	if replica.State() == placement.Assigned && t.confirming[replicaKey{version.ID(), replica.Worker().ID()}] != 0 {
 		return placement.Confirmed
 	}
 	return replica.State()

@@ -32,8 +32,9 @@ func (v *reviewer) review(task *task) {
 	if v.tasks.byVersion[task.version] != task {
 		return
 	}
-	if task.reviewedIn == v.StepCount {
-		// The state does not yet show what this step has planned.
+	if task.reviewedIn == v.StepCount || v.IsUnapplied(task.proposedIn) {
+		// The state does not yet show what has been planned.
+		v.Step.AwaitsCommit = v.Step.AwaitsCommit || v.IsUnapplied(task.proposedIn) && task.change != nil
 		v.tasks.markDirty(task)
 		return
 	}

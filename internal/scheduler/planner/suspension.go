@@ -46,7 +46,7 @@ func (t *changeTracker) releaseClaim(current *changeTask) {
 // because the reserved space is fragmented or has left the fleet.
 func (t *changeTracker) resolveStarvation(current *changeTask, r *request) {
 	waited := current.recordNoSpace(t.Now)
-	if waited < t.Settings.RepairDelay || current.proposedIn == t.StepCount {
+	if waited < t.Settings.RepairDelay || t.IsUnapplied(current.proposedIn) {
 		return
 	}
 	if reason := t.explainNoCapacity(current.change); reason != "" {
@@ -73,7 +73,7 @@ func (t *changeTracker) resolveStarvation(current *changeTask, r *request) {
 	}
 	// Younger changes that cannot finish by themselves give up what they hold.
 	for _, other := range t.started.Values() {
-		if other.noSpaceSince != 0 && other.isStarted && current.outranks(other) && other.proposedIn != t.StepCount {
+		if other.noSpaceSince != 0 && other.isStarted && current.outranks(other) && !t.IsUnapplied(other.proposedIn) {
 			t.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID()))
 		}
 	}

@@ -55,8 +55,8 @@ type taskTable struct {
 	pacer  listingPacer
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
 	overdueChanges []placement.Worker
-	// confirming holds the replicas that the current step confirms.
-	confirming map[replicaKey]bool
+	// confirming holds the replicas that unapplied steps confirm, with the number of each step.
+	confirming map[replicaKey]uint64
 
 	belowFloorCount, unavailableCount int64
 	// missingBytes sums that of the tasks.
@@ -65,7 +65,7 @@ type taskTable struct {
 
 func newTaskTable(context *planning.Context, reads *readRates) *taskTable {
 	return &taskTable{
-		Context: context, reads: reads, byVersion: map[placement.Version]*task{}, confirming: map[replicaKey]bool{},
+		Context: context, reads: reads, byVersion: map[placement.Version]*task{}, confirming: map[replicaKey]uint64{},
 		pacer: listingPacer{isDeferred: map[placement.Version]bool{}},
 	}
 }
@@ -84,6 +84,8 @@ type task struct {
 	// the workers to which that step adds it.
 	reviewedIn uint64
 	planned    []placement.Worker
+	// proposedIn is the last step with an operation on it, other than a confirmation.
+	proposedIn uint64
 	// updatedIn is the last step that changes its listed replicas.
 	updatedIn uint64
 
@@ -166,9 +168,7 @@ func isSettled(version placement.Version) bool {
 }
 
 func (t *taskTable) collectConfirmations() {
-	if len(t.confirming) > 0 {
-		t.confirming = map[replicaKey]bool{}
-	}
+	t.confirming = planning.SelectUnapplied(t.Context, t.confirming)
 	for _, version := range t.Step.ValidatedVersions {
 		if version.Phase() == catalog.Pending {
 			t.MarkVersion(version)
@@ -185,7 +185,7 @@ func (t *taskTable) collectConfirmations() {
 		case kind == placement.OpSetRoot && version.HasOtherRoot(operation.GetRoot()):
 			t.resetObjectFailures(t.getTask(version))
 		case kind == placement.OpRecordComplete:
-			t.confirming[replicaKey{version.ID(), operation.GetWorker()}] = true
+			t.confirming[replicaKey{version.ID(), operation.GetWorker()}] = t.StepCount
 			t.MarkVersion(version)
 		case version.Phase() == catalog.Pending:
 			t.getTask(version).verifiedIn = t.StepCount

@@ -12,6 +12,7 @@
 package schedulercore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
@@ -57,6 +58,7 @@ type Planner interface {
 	ObserveOverdue(worker placement.Worker, isOverdue bool)
 	ObserveReads(report *pb.GatewayReport, now time.Duration)
 	Plan(step *planner.Step)
+	CanPlanPartialSteps() bool
 	SaveTimers(timers *pb.LeaderTimers, now time.Duration)
 	ResumeTimers(timers *pb.LeaderTimers)
 	IsIdle() bool
@@ -184,7 +186,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 		c.pushAssignments(commit)
 		c.pushDelta(commit)
 	}
-	if c.updateCommittee(now) || len(commit.Records) > 0 && (c.state.HasDecidedChanges() || len(c.output.held) > 0 || c.state.HasUnroutedRecords(c.state.Catalog().Sequence())) {
+	if c.updateCommittee(now) || slices.ContainsFunc(commit.Records, mayAwaitCommittee) && (c.state.HasDecidedChanges() || len(c.output.held) > 0 || c.state.HasUnroutedRecords(c.state.Catalog().Sequence())) {
 		c.pushPosition()
 	}
 	if barrier := commit.Command.GetBarrier(); barrier != nil && commit.Err == nil {
@@ -200,6 +202,11 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 	if c.leader != nil {
 		c.leader.observeCommit(commit, now)
 	}
+}
+
+// mayAwaitCommittee is false for the records of a submission, each of which would cost a report of every member.
+func mayAwaitCommittee(record *pb.CatalogRecord) bool {
+	return record.GetEffect().GetSubmitChange() == nil && record.GetEffect().GetAddUpload() == nil
 }
 
 // BecomeLeader starts a term of leadership.

@@ -20,11 +20,19 @@ const extraCyclesPerPeriod = 10
 
 func (l *leader) requestCycle(now time.Duration) {
 	l.extraCycleAt = min(l.extraCycleAt, max(now, l.burstRefilledAt-l.settings.Cycle))
+	l.requestPartialCycle(now)
+}
+
+func (l *leader) getFullCycleDeadline() time.Duration {
+	if l.pipeline.hasFullCycle() {
+		return timeline.Never
+	}
+	return min(l.nextCycleAt, l.extraCycleAt)
 }
 
 func (l *leader) runDueCycle(now time.Duration) {
 	switch {
-	case l.isCycleInFlight || now < min(l.nextCycleAt, l.extraCycleAt):
+	case now < l.getFullCycleDeadline():
 		return
 	case now >= l.nextCycleAt:
 		l.nextCycleAt = advanceDeadline(l.nextCycleAt, l.settings.Cycle, now)
@@ -36,25 +44,41 @@ func (l *leader) runDueCycle(now time.Duration) {
 		return
 	}
 	step := l.planStep(now)
-	l.extraCycleAt = timeline.Never
+	l.extraCycleAt, l.pipeline.dueAt = timeline.Never, timeline.Never
 	if l.state.IsRestoring() && (step.IsHalfFull() || !l.planner.IsIdle()) {
 		// Gateways get no commit of a recovery, so its rate of cycles can be higher.
 		l.extraCycleAt, l.burstRefilledAt = now+l.settings.Cycle/recoveryCyclesPerPeriod, now
 	}
-	if len(step.Operations) > 0 || l.state.HasUnroutedRecords(step.ArchivedSequence) {
-		l.isCycleInFlight = true
-		cycle := &pb.Cycle{Term: l.term, Base: l.state.Number(), ExpiredNumber: step.ExpiredNumber, Operations: step.Operations}
-		l.core.output.Propose(&pb.Command{ArchivedSequence: step.ArchivedSequence, Command: &pb.Command_Cycle{Cycle: cycle}})
-	}
+	l.proposeCycle(step)
 }
 
-func (l *leader) planStep(now time.Duration) *planner.Step {
+// proposeCycle omits a cycle that would have no effect.
+func (l *leader) proposeCycle(step *planner.Step) {
+	l.pipeline.awaitsCommit = l.pipeline.awaitsCommit || step.AwaitsCommit
+	if len(step.Operations) == 0 && (step.IsPartial || !l.state.HasUnroutedRecords(step.ArchivedSequence)) {
+		return
+	}
+	cycle := &pb.Cycle{
+		Term: l.term, Base: l.state.Number(), ExpiredNumber: step.ExpiredNumber, Operations: step.Operations,
+		IsPipelined: len(l.pipeline.cycles) > 0,
+	}
+	l.addCycleInFlight(step)
+	l.core.output.Propose(&pb.Command{ArchivedSequence: step.ArchivedSequence, Command: &pb.Command_Cycle{Cycle: cycle}})
+}
+
+// newStep returns the inputs that full and partial steps share.
+func (l *leader) newStep(now time.Duration) *planner.Step {
 	step := &planner.Step{Now: now, ArchivedSequence: l.getPublishableSequence(), ExpiredNumber: l.core.getExpiredNumber(now)}
-	step.OldestReadable = l.findOldestReadable(now)
-	l.liveness.ExpireSilentWorkers(now)
+	step.OldestReadable, step.FirstUnapplied = l.findOldestReadable(now), l.pipeline.getFirstStepNumber()
 	step.MassFailure = l.liveness.IsMassFailure(now) || l.awaitsInventories(now)
 	// The first publication would end the wait for a restore, and a change can precede the first refused node.
 	step.WithholdsPublications = l.core.isUnpublishedAndAwaitingRestore(now)
+	return step
+}
+
+func (l *leader) planStep(now time.Duration) *planner.Step {
+	l.liveness.ExpireSilentWorkers(now)
+	step := l.newStep(now)
 	// It takes the whole step, so it leaves urgent ones to the planner.
 	if l.extraCycleAt == timeline.Never && l.liveness.AreVerdictsCurrent(now) && l.collector.PlanExpiredCopies(step) {
 		return step
@@ -144,6 +168,6 @@ func (l *leader) hasCompleteFloor(version placement.Version) bool {
 			return replica.State() == placement.Confirmed
 		}
 		tracker := l.workers.byName[replica.Worker().Name()]
-		return slices.Contains(tracker.report.GetComplete(), version.ID()) || slices.Contains(tracker.proposedReport.GetComplete(), version.ID())
+		return slices.Contains(tracker.report.GetComplete(), version.ID()) || l.pipeline.isConfirming(tracker.worker, version.ID())
 	}) >= version.Floor()
 }

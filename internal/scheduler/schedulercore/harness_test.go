@@ -43,6 +43,8 @@ type harness struct {
 	checks     []objectcore.Check
 	audits     []quarantine.Audit
 	cycleCount int
+	// partialCycleCount counts the partial steps that have operations.
+	partialCycleCount int
 
 	// overdueNames has an element for each time that a worker became overdue.
 	overdueNames []string

@@ -59,8 +59,7 @@ type leader struct {
 	// extraBarrierAt is when a requested barrier is due, or never.
 	extraBarrierAt time.Duration
 	barrierCount   uint64
-	// isCycleInFlight means that a proposed cycle has not been applied.
-	isCycleInFlight bool
+	pipeline       cyclePipeline
 	// usageCommands are the unproposed closings of the usageClosingPeriod that starts at usagePeriod.
 	usageCommands []*pb.Command
 	usagePeriod   time.Duration
@@ -83,6 +82,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 		intervalStartedAt: now, intervalNumber: current.Number(), usagePeriod: current.Elapsed(),
 		lastTickAt: now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
 	}
+	l.pipeline.dueAt = timeline.Never
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
 	l.recovery, l.fence = resumeRecovery(core.timers, now), newFence(now)
@@ -100,14 +100,11 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 }
 
 func (l *leader) getDeadline() time.Duration {
-	switch {
-	case l.state.ClusterID() == "":
+	if l.state.ClusterID() == "" {
 		return timeline.Never
-	case l.isCycleInFlight:
-		return min(l.archive.getDeadline(), l.getOverlappingPollDeadline(), l.nextBarrierAt, l.extraBarrierAt)
-	default:
-		return min(l.archive.getDeadline(), l.getOverlappingPollDeadline(), l.nextBarrierAt, l.extraBarrierAt, l.nextCycleAt, l.extraCycleAt)
 	}
+	return min(l.archive.getDeadline(), l.getOverlappingPollDeadline(), l.nextBarrierAt, l.extraBarrierAt,
+		l.getFullCycleDeadline(), l.getPartialCycleDeadline())
 }
 
 func (l *leader) tick(now time.Duration) {
@@ -126,6 +123,7 @@ func (l *leader) tick(now time.Duration) {
 	l.updateWitnessedSequence(now)
 	l.recordAwaitedPhases(now)
 	l.runDueCycle(now)
+	l.runDuePartialCycle(now)
 	isPeriodic := now >= l.nextBarrierAt
 	if isPeriodic || now >= l.extraBarrierAt {
 		l.proposeBarrier(isPeriodic, now)
@@ -186,8 +184,7 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 	l.undoRepeatedMigration(commit)
 	// A fenced cycle of an earlier term is not the one in flight.
 	if cycle := commit.Command.GetCycle(); cycle != nil && cycle.GetTerm() == l.term {
-		l.isCycleInFlight = false
-		l.workers.finishCycle(commit.Err != nil)
+		l.finishCycle(commit.Err != nil, now)
 	}
 	for _, delta := range commit.Assignments {
 		if delta.StatusChanged {

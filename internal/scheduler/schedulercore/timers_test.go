@@ -93,13 +93,13 @@ func TestTimeWithoutALeaderIsNotSilence(t *testing.T) {
 
 func TestExtraCyclesHaveABoundedRate(t *testing.T) {
 	h := newServingHarness(t)
-	h.cycleCount = 0
+	h.cycleCount, h.partialCycleCount = 0, 0
 	for key := range int64(200) {
 		chunk := &pb.ChunkSpec{Start: key + 1, End: key + 2, Url: "http://origin.test/2", Size: 1, Sha256: strings.Repeat("b", 64)}
 		h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 		h.runFor(50 * time.Millisecond)
 	}
-	assert.InDelta(t, 120, h.cycleCount, 5, "10 s have 10 periodic cycles, 100 extra ones and a burst of 10")
+	assert.InDelta(t, 120, h.cycleCount-h.partialCycleCount, 5, "10 s have 10 periodic cycles, 100 extra ones and a burst of 10")
 }
 
 func TestLoweredHeartbeatIntervalAppliesToEachWorkerThatHasIt(t *testing.T) {

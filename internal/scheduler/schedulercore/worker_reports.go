@@ -70,6 +70,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	if len(t.urgent) < len(t.byName) && slices.ContainsFunc(report.GetComplete(), isForChange) {
 		t.urgent = append(t.urgent, tracker)
 	}
+	l.markConfirmable(tracker)
 	l.probeForNewCopies(tracker, report, now)
 	l.objects.ReceiveDownloadFailures(worker, report.GetFailures())
 	l.objects.ReceiveSuspectObjects(worker, report.GetSuspectObjects())
@@ -80,7 +81,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 }
 
 func (l *leader) expediteReport(worker placement.Worker, report *pb.WorkerReport, now time.Duration) {
-	if l.extraCycleAt == timeline.Never && l.isUrgentReport(worker, report) {
+	if max(l.extraCycleAt, l.pipeline.dueAt) == timeline.Never && l.isUrgentReport(worker, report) {
 		l.requestCycle(now)
 	}
 }
@@ -156,24 +157,25 @@ func (l *leader) addWorkerOperations(step *planner.Step) {
 			l.addReportOperations(step, tracker.worker, report)
 		}
 		if len(step.Operations) > countBefore {
-			tracker.proposedReport = report
-			t.proposed = append(t.proposed, tracker)
+			t.proposed = append(t.proposed, proposedReport{tracker, report})
 		}
 	}
 }
 
-// finishCycle brings the operations of a rejected cycle up again.
-func (t *workerTable) finishCycle(isRejected bool) {
-	for _, tracker := range t.proposed {
-		if isRejected {
-			if tracker.report == nil && tracker.proposedReport.GetSequence() == tracker.sequence {
-				tracker.report = tracker.proposedReport
-			}
-			t.markChanged(tracker)
+// proposedReport is a worker with operations in a cycle. report is nil unless those come from one.
+type proposedReport struct {
+	tracker *workerTracker
+	report  *pb.WorkerReport
+}
+
+// restoreReports brings the operations of a rejected cycle up again.
+func (t *workerTable) restoreReports(rejected []proposedReport) {
+	for _, proposed := range rejected {
+		if tracker := proposed.tracker; tracker.report == nil && proposed.report.GetSequence() == tracker.sequence {
+			tracker.report = proposed.report
 		}
-		tracker.proposedReport = nil
+		t.markChanged(proposed.tracker)
 	}
-	t.proposed = nil
 }
 
 func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker) {
@@ -221,9 +223,7 @@ func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker
 		step.Add(&pb.Operation{Kind: placement.OpListInventory, Worker: worker.ID(), Incarnation: report.GetIncarnation(), Applied: applied, VersionDifferences: placement.EncodeInventory(listed)})
 	}
 	for _, id := range report.GetComplete() {
-		if replica := l.findReplica(worker, id); !replica.IsZero() && applied >= replica.Since() {
-			add(placement.OpRecordComplete, id, 0)
-		}
+		l.addConfirmation(step, worker, report, id)
 	}
 	for _, id := range report.GetAbsent() {
 		if replica := l.findReplica(worker, id); !replica.IsZero() && applied >= replica.Since() {
@@ -239,6 +239,17 @@ func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker
 	}
 	if kind := getDrainOperation(worker, report); kind != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
 		add(kind, 0, 0)
+	}
+}
+
+// addConfirmation takes a version of report.Complete.
+func (l *leader) addConfirmation(step *planner.Step, worker placement.Worker, report *pb.WorkerReport, id uint64) {
+	replica := l.findReplica(worker, id)
+	if !replica.IsZero() && report.GetApplied() >= replica.Since() && !l.pipeline.isConfirming(worker, id) {
+		step.Add(&pb.Operation{
+			Kind: placement.OpRecordComplete, Worker: worker.ID(), Incarnation: report.GetIncarnation(),
+			Applied: report.GetApplied(), Version: id,
+		})
 	}
 }
 

@@ -16,9 +16,12 @@ type workerTable struct {
 	// registrations holds each name's latest report of an unregistered session, at the index in registrationIndexes.
 	registrations       []*pb.WorkerReport
 	registrationIndexes map[string]int
-	// changed holds the trackers that may need operations, and proposed those
-	// that have operations in the cycle in flight.
-	changed, proposed []*workerTracker
+	// changed holds the trackers that may need operations.
+	changed []*workerTracker
+	// proposed holds those that have operations in the step that is being planned.
+	proposed []proposedReport
+	// confirmable holds those whose report has a copy that a partial step may confirm.
+	confirmable []*workerTracker
 	// urgent holds those of changed that have completed a download of a small change. They go first.
 	urgent []*workerTracker
 }
@@ -38,10 +41,9 @@ type workerTracker struct {
 	sessionSeenAt time.Duration
 	// offeredBelow is that of the latest report, or zero while it has unrecorded copies.
 	offeredBelow uint64
-	// report is the latest one if it needs operations, until they are applied.
-	report         *pb.WorkerReport
-	proposedReport *pb.WorkerReport
-	isChanged      bool
+	// report is the latest one if it needs operations, until a full step has them.
+	report                   *pb.WorkerReport
+	isChanged, isConfirmable bool
 
 	reachability reachability
 	// reportedAt is the time of the last report, even if the worker was then unreachable.

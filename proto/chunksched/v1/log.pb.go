@@ -809,8 +809,10 @@ type Cycle struct {
 	Operations    []*Operation `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
 	// From command version 6 on: publishes the reserved generations up to this one, as far as they have their floors.
 	PublishGeneration uint64 `protobuf:"varint,700,opt,name=publish_generation,json=publishGeneration,proto3" json:"publish_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The leader has planned it while earlier cycles were in flight, so those may have taken numbers since base.
+	IsPipelined   bool `protobuf:"varint,720,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cycle) Reset() {
@@ -876,6 +878,13 @@ func (x *Cycle) GetPublishGeneration() uint64 {
 		return x.PublishGeneration
 	}
 	return 0
+}
+
+func (x *Cycle) GetIsPipelined() bool {
+	if x != nil {
+		return x.IsPipelined
+	}
+	return false
 }
 
 // Operation is one transition. OperationKind lists the fields of each kind.
@@ -1293,7 +1302,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\bR\x04last\"I\n" +
 	"\bMarkDead\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12'\n" +
-	"\x04call\x18\x02 \x01(\v2\x13.chunksched.v1.CallR\x04call\"\xc0\x01\n" +
+	"\x04call\x18\x02 \x01(\v2\x13.chunksched.v1.CallR\x04call\"\xe4\x01\n" +
 	"\x05Cycle\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12%\n" +
@@ -1301,7 +1310,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
 	"operations\x12.\n" +
-	"\x12publish_generation\x18\xbc\x05 \x01(\x04R\x11publishGeneration\"\xf5\x05\n" +
+	"\x12publish_generation\x18\xbc\x05 \x01(\x04R\x11publishGeneration\x12\"\n" +
+	"\fis_pipelined\x18\xd0\x05 \x01(\bR\visPipelined\"\xf5\x05\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +

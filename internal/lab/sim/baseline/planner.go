@@ -116,6 +116,9 @@ func (p *Planner) ResumeTimers(*pb.LeaderTimers) {}
 // ObserveReads does nothing, because the ideal does not depend on the query load.
 func (p *Planner) ObserveReads(*pb.GatewayReport, time.Duration) {}
 
+// CanPlanPartialSteps is false, because the baseline plans only on the committed state.
+func (p *Planner) CanPlanPartialSteps() bool { return false }
+
 // IsIdle reports whether every marked version has been reviewed.
 func (p *Planner) IsIdle() bool { return len(p.dirty) == 0 }
 

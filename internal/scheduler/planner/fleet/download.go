@@ -32,7 +32,8 @@ type Download struct {
 	// ExpectedDuration is the time from AssignedAt to its end, as first estimated.
 	ExpectedDuration time.Duration
 	// number is the commit that assigns it.
-	number uint64
+	number   uint64
+	proposal proposal
 	// IsLocal and TransferSize are as in offer.
 	IsLocal      bool
 	TransferSize int64
@@ -211,6 +212,7 @@ func (n *Node) insertDownload(entry *Download, model *CostModel) {
 func (f *Fleet) ObserveDownload(version placement.Version, replica placement.Replica) {
 	current := f.GetNode(replica.Worker())
 	if entry := current.FindDownload(version); entry != nil {
+		entry.proposal = proposal{}
 		if entry.Reason != replica.Reason() {
 			// Another worker may be cheaper for the new reason.
 			entry.Reason, entry.DueAt = replica.Reason(), f.Now.Seconds()
@@ -218,7 +220,7 @@ func (f *Fleet) ObserveDownload(version placement.Version, replica placement.Rep
 		}
 		return
 	}
-	if f.adopting[adoptionKey{version.ID(), current.Worker.ID()}] {
+	if f.adopting[adoptionKey{version.ID(), current.Worker.ID()}] != 0 {
 		quoted := f.Model.QuoteLocalBuild(replica.Reason(), current, version.Size(), 0)
 		f.addDownload(version, replica.Reason(), &quoted, nil)
 		return
@@ -246,11 +248,11 @@ func (f *Fleet) setSource(entry *Download, source *Node) {
 	}
 }
 
-// pruneDownloads removes the downloads that the state does not hold.
+// pruneDownloads removes the downloads that neither the state nor an unapplied step holds.
 func (f *Fleet) pruneDownloads(current *Node) {
 	current.Downloads = slices.DeleteFunc(current.Downloads, func(entry *Download) bool {
 		replica := entry.Version.FindReplica(current.Worker)
-		if !replica.IsZero() && replica.State() == placement.Assigned {
+		if entry.proposal.stepNumber != 0 || !replica.IsZero() && replica.State() == placement.Assigned {
 			return false
 		}
 		if !replica.IsZero() && (replica.State() == placement.Confirmed || replica.State() == placement.Listed || replica.State() == placement.Retired) {
@@ -288,7 +290,7 @@ func (f *Fleet) recordCompletion(entry *Download) {
 
 // ExpectAdoption notes that the current step assigns a retired copy, which needs no transfer.
 func (f *Fleet) ExpectAdoption(version placement.Version, worker placement.Worker) {
-	f.adopting[adoptionKey{version.ID(), worker.ID()}] = true
+	f.adopting[adoptionKey{version.ID(), worker.ID()}] = f.StepCount
 }
 
 type adoptionKey struct {

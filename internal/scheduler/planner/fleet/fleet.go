@@ -3,6 +3,7 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -66,8 +67,8 @@ type Fleet struct {
 	retainedOriginBudget float64
 	// CopyBytes sums the sizes of the downloads, by the reason of their assignment.
 	CopyBytes [priority.Count]int64
-	// adopting holds the retired copies that the last step assigned.
-	adopting map[adoptionKey]bool
+	// adopting holds the retired copies that unapplied steps assign, with the number of each step.
+	adopting map[adoptionKey]uint64
 
 	// startTimers holds the nodes by startDeadline, and hangTimers by HangDeadline.
 	startTimers, hangTimers keyqueue.Timers[*Node]
@@ -100,7 +101,7 @@ type IndexEntry struct {
 // New tracks the workers of the committed state.
 func New(context *planning.Context, events Listener) *Fleet {
 	f := &Fleet{
-		Context: context, listener: events, adopting: map[adoptionKey]bool{}, commonOverruns: map[time.Duration]float64{},
+		Context: context, listener: events, adopting: map[adoptionKey]uint64{}, commonOverruns: map[time.Duration]float64{},
 		originStalls: originStalls{hostDeadlines: map[string]time.Duration{}, hostSuccesses: map[string]time.Duration{}},
 		Nodes:        map[placement.Worker]*Node{}, Overdue: map[placement.Worker]bool{}, Model: CostModel{fillStep: 1, CycleSeconds: 1},
 		Members: newNodeIndex(), Usable: newNodeIndex(), Available: newNodeIndex(), Sites: newSiteTable(), Operators: newOperatorTable(),
@@ -166,26 +167,22 @@ func (f *Fleet) GetTotalRate() float64 { return float64(max(f.budget, 1)) }
 // GetMeanRate returns the bytes per second of a mean member.
 func (f *Fleet) GetMeanRate() float64 { return f.GetTotalRate() / float64(max(f.Members.Len(), 1)) }
 
-// Refresh forgets what the last step proposed, which the state now holds or
-// has refused, and brings the indexes up to date.
+// Refresh settles the proposals of the applied steps, and brings the indexes up to date.
 func (f *Fleet) Refresh(pending PendingWork) {
 	f.expireOriginShares()
 	// Pruning marks the sources of the pruned downloads.
 	for index := 0; index < len(f.stale); index++ {
-		if current := f.stale[index]; current.hasProposals {
-			f.pruneDownloads(current)
-		}
+		f.settleProposals(f.stale[index])
 	}
 	for _, current := range f.stale {
-		current.isStale, current.hasProposals, current.plannedBytes, current.activatedBytes = false, false, 0, 0
+		current.isStale = current.hasProposals
 		f.reindex(current)
 		if f.State.Worker(current.Worker.ID()).IsZero() {
 			delete(f.Nodes, current.Worker)
 			delete(f.Overdue, current.Worker)
 		}
 	}
-	clear(f.stale)
-	f.stale = f.stale[:0]
+	f.stale = slices.DeleteFunc(f.stale, func(current *Node) bool { return !current.isStale })
 	f.BlockSizes.updateTypical()
 
 	if f.Now >= f.medianExpiresAt {
@@ -283,9 +280,7 @@ func (f *Fleet) accumulate(entry *IndexEntry, sign int64) {
 // StartStep takes the losses that the step records, and ends the timeouts that are due.
 func (f *Fleet) StartStep() {
 	clear(f.commonOverruns)
-	if len(f.adopting) > 0 {
-		f.adopting = map[adoptionKey]bool{}
-	}
+	f.adopting = planning.SelectUnapplied(f.Context, f.adopting)
 	f.collectLosses()
 	f.expireStarts()
 	f.expireDiskHangs()

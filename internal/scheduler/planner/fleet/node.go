@@ -53,7 +53,7 @@ type Node struct {
 	// preemptedSeconds sums, by reason, the downloads that count toward maxPreemption.
 	preemptedSeconds [priority.Count]float64
 	hasProposals     bool
-	// The last step adds plannedBytes to its occupied space, and activatedBytes to its
+	// Unapplied steps add plannedBytes to its occupied space, and activatedBytes to its
 	// active replicas. outgoingBytes is being moved away.
 	plannedBytes, activatedBytes, outgoingBytes int64
 	// finishedOriginBytes sums the finished downloads that keep their shares of origin_budget; see origin_budget.go.

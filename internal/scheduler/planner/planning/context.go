@@ -2,6 +2,7 @@
 package planning
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,11 @@ func (c *Context) IsBuiltFromParts(version placement.Version) bool {
 	return version.HasParts() && (version.Phase() != catalog.Pending || slices.Contains(c.PublishedSplits, version))
 }
 
+// IsUnapplied reports whether the state does not yet show the step with stepNumber, which is true of the current one.
+func (c *Context) IsUnapplied(stepNumber uint64) bool {
+	return c.Step != nil && stepNumber >= cmp.Or(c.Step.FirstUnapplied, c.StepCount)
+}
+
 // CanContinue reports whether the step is within its limits on work.
 func (c *Context) CanContinue() bool { return c.VisitsLeft > 0 && !c.Step.IsFull() }
 
@@ -38,4 +44,15 @@ func (c *Context) ExplainMissingValidation(version placement.Version) string {
 		return ""
 	}
 	return c.Step.ExplainMissingValidation(version)
+}
+
+// SelectUnapplied returns the entries of stepNumbers whose step is unapplied. A map never shrinks, so it makes a new one.
+func SelectUnapplied[K comparable](c *Context, stepNumbers map[K]uint64) map[K]uint64 {
+	selected := map[K]uint64{}
+	for key, stepNumber := range stepNumbers {
+		if c.IsUnapplied(stepNumber) {
+			selected[key] = stepNumber
+		}
+	}
+	return selected
 }

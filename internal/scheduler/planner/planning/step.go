@@ -18,6 +18,14 @@ const operationBytes = 512 << 10 / maxOperations
 // Step is the input and the output of one cycle.
 type Step struct {
 	Now time.Duration
+	// IsPartial limits the step to the starts, first copies, decisions and publications of changes that are not bulk.
+	// Any step may follow an unapplied partial one, and only a partial one may follow any other unapplied step.
+	IsPartial bool
+	// FirstUnapplied is the Number of the oldest earlier step that is neither applied nor rejected, or zero.
+	FirstUnapplied uint64
+	// Number is set by the planner. So is AwaitsCommit, if it has left work until an earlier step is applied.
+	Number       uint64
+	AwaitsCommit bool
 	// ExpiredNumber is the highest commit that is older than the retention.
 	ExpiredNumber uint64
 	// OldestReadable, unless zero, is the oldest snapshot that a gateway's query may read.
