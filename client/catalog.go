@@ -65,6 +65,12 @@ func (c *Client) ListDatasets(ctx context.Context) ([]*pb.DatasetInfo, error) {
 
 // GetDataset returns the definition of a dataset.
 func (c *Client) GetDataset(ctx context.Context, name string) (*pb.Dataset, error) {
+	info, err := c.GetDatasetInfo(ctx, name)
+	return info.GetDataset(), err
+}
+
+// GetDatasetInfo is ListDatasets for one dataset.
+func (c *Client) GetDatasetInfo(ctx context.Context, name string) (*pb.DatasetInfo, error) {
 	datasets, err := c.ListDatasets(ctx)
 	if err != nil {
 		return nil, err
@@ -73,7 +79,7 @@ func (c *Client) GetDataset(ctx context.Context, name string) (*pb.Dataset, erro
 	if index < 0 {
 		return nil, &RefusalError{Code: connect.CodeNotFound, Message: fmt.Sprintf("dataset %q does not exist, or these credentials do not cover it", name)}
 	}
-	return datasets[index].Dataset, nil
+	return datasets[index], nil
 }
 
 // ListChunks yields the visible chunks that overlap keys, in key order; nil selects

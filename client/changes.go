@@ -48,14 +48,34 @@ type ChangeOptions struct {
 	AllowSchemaChange bool
 	// DryRun validates and describes the change without committing it.
 	DryRun bool
+	// Writer makes the change a call of that writer, whose changes are accepted and published in the order of
+	// Sequence, which counts from 1. It may alter the writer's own chunks without a base. HeadWriter overlaps such calls.
+	Writer   string
+	Sequence uint64
+	// Reorganize also removes every chunk from the first addition's start upward. It needs Writer.
+	Reorganize bool
+	// FinalizedKey, if not nil, raises the dataset's finalized key when the change becomes visible.
+	FinalizedKey *int64
 
-	// These are the fields of pb.ChangeRequest.
+	// These are the fields of pb.ChangeRequest and pb.WriterCall.
+	fingerprint, previousFingerprint           uint64
+	compaction                                 bool
 	skipConflicts, newObjects, detectedFormats bool
 	damagedVersion                             uint64
 }
 
 func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *pb.ChangeRequest {
+	var call *pb.WriterCall
+	if o.Writer != "" || o.Sequence != 0 || o.Reorganize {
+		call = &pb.WriterCall{
+			Name: o.Writer, Sequence: o.Sequence, Reorganize: o.Reorganize,
+			Fingerprint: o.fingerprint, PreviousFingerprint: o.previousFingerprint,
+		}
+	}
 	return &pb.ChangeRequest{
+		Writer:            call,
+		FinalizedKey:      o.FinalizedKey,
+		Compaction:        o.compaction,
 		BasedOn:           new(o.BasedOn),
 		AfterChanges:      o.After,
 		DamagedVersion:    o.damagedVersion,

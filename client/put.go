@@ -53,6 +53,8 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
 	}
+	// A fork shares no bytes with the chunks that it replaces.
+	options.NoPatch = options.NoPatch || options.Writer != "" && len(options.Bases) == 0
 	if canSendInline(object, options) {
 		if options.Force {
 			if err := c.prepareBase(ctx, &options.ChangeOptions); err != nil {
@@ -152,14 +154,17 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 			return nil, err
 		}
 	}
-	if addsVersion && preview.RemovedCount > 0 && !options.AllowShrink {
+	// Only the leader knows whether the guard against shrinking applies to a writer's change.
+	checks := options.ChangeOptions
+	checks.AllowShrink = options.AllowShrink || options.Writer != "" || options.compaction
+	if addsVersion && preview.RemovedCount > 0 && !checks.AllowShrink {
 		if err := refuseSmallerObject(replaced, chunk); err != nil {
 			return nil, err
 		}
 	}
-	comparesRows := contentFormat == format.JSONLines && preview.RemovedCount > 0 && !options.AllowShrink
+	comparesRows := contentFormat == format.JSONLines && preview.RemovedCount > 0 && !checks.AllowShrink
 	if addsVersion && (format.HasSchema(contentFormat) || comparesRows) {
-		if err := c.checkContent(ctx, dataset, chunk, content, options.ChangeOptions); err != nil {
+		if err := c.checkContent(ctx, dataset, chunk, content, checks); err != nil {
 			return nil, object.annotateError(err)
 		}
 	}

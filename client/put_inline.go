@@ -32,8 +32,13 @@ func (c *Client) putInline(ctx context.Context, dataset string, object Object, o
 	chunk := &pb.ChunkSpec{Start: object.Start, End: object.End, Format: cmp.Or(object.Format, format.GetByExtension(object.Name), format.Detect(prefix))}
 	options.detectedFormats = object.Format == format.Unspecified
 	response, err := callScheduler(ctx, c, schedulerService.SubmitChange, &pb.SubmitChangeRequest{
-		Change: options.buildRequest(dataset, []*pb.ChunkSpec{chunk}), Content: content, RequiresNewVersion: true,
+		Change: options.buildRequest(dataset, []*pb.ChunkSpec{chunk}), Content: content,
+		RequiresNewVersion: options.Writer == "",
 	})
+	if options.Writer != "" && errors.Is(err, ErrConflict) {
+		// The leader has already waited for the call's turn.
+		return nil, err
+	}
 	if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal && !errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
 		return nil, nil
 	}

@@ -79,6 +79,8 @@ type transientError struct {
 	timedOut bool
 	// isOverload means that the node works, and has refused the call for a limit.
 	isOverload bool
+	// isDeferred means that the cluster works, and that the request waits for a pending change. That can take any time.
+	isDeferred bool
 	// isNodeUnusable means that only another node can succeed.
 	isNodeUnusable bool
 	// node is set if the attempt went to another node than the one that it was given.
@@ -116,6 +118,9 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 		}
 		if failure.timedOut {
 			timeout *= 2
+		}
+		if failure.isDeferred {
+			deadline = time.Now().Add(c.config.RetryTimeout)
 		}
 		if failure.isOverload {
 			overloadBackoff = min(max(2*overloadBackoff, maxBackoff), maxOverloadBackoff)
@@ -256,7 +261,10 @@ func classifyError(err error) error {
 	case connect.CodeDeadlineExceeded:
 		return transientError{error: errors.New("no answer before the timeout"), timedOut: true}
 	case connect.CodeUnavailable, connect.CodeCanceled, connect.CodeUnknown, connect.CodeInternal:
-		return transientError{error: err, isOverload: slices.ContainsFunc(connectError.Details(), isDetailOfType[*pb.Overload])}
+		return transientError{
+			error: err, isOverload: slices.ContainsFunc(connectError.Details(), isDetailOfType[*pb.Overload]),
+			isDeferred: slices.ContainsFunc(connectError.Details(), isDetailOfType[*pb.Conflict]),
+		}
 	default:
 		switch {
 		case !connectError.IsRemote() && code == connect.CodeInvalidArgument:

@@ -185,6 +185,12 @@ func writeChange(output table, change *pb.Change) {
 }
 
 func writeHistory(output table, change *pb.Change) {
+	if change.Writer != "" {
+		output.addLine("  it is sequence %d of writer %s", change.WriterSequence, change.Writer)
+	}
+	if change.RowsUnchanged {
+		output.addLine("  it is a compaction, which changes no row")
+	}
 	if change.Reverts != 0 {
 		output.addLine("  it reverts change %d", change.Reverts)
 	}

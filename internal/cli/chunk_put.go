@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 
@@ -42,6 +43,9 @@ A correction needs --based-on: the snapshot from which its input was read. If it
 were decided since, or have another pending change, the exit status is 3. Bytes that are
 already visible are a success.
 
+With --writer, changes are accepted and published in the order of --sequence, and may replace that
+writer's chunks without a base. A rerun returns the first change. 'dataset writers' shows the next sequence.
+
 A Parquet footer may have up to 64 MiB. The key column is read if it is floating-point or lacks
 statistics. It may then have 128 MiB in a row group, decode to 64 MiB in a page and 4 GiB in all,
 and have neither NaN, LZO, Hadoop's LZ4 nor a delta encoding of byte arrays. Column order,
@@ -54,7 +58,8 @@ all together have lost.
 Pipes, decompressed files and patches use $TMPDIR.`,
 		Example: `  chunksched chunk put blocks part-7.jsonl --range 7000:8000 --wait
   chunksched chunk put blocks fixed.jsonl --range 7000:8000 --based-on 10 --base part-7.jsonl --wait
-  chunksched chunk put blocks merged.jsonl --range 0:8000 --replace 0:8000 --based-on 14`,
+  chunksched chunk put blocks merged.jsonl --range 0:8000 --replace 0:8000 --based-on 14
+  chunksched chunk put blocks fork.jsonl --range 9001:9004 --writer node-1 --sequence 7 --reorganize --finalized-key 8900`,
 		Args: requireArguments("DATASET", "FILE"),
 	}
 	var flags putFlags
@@ -65,11 +70,15 @@ Pipes, decompressed files and patches use $TMPDIR.`,
 	command.Flags().StringArrayVar(&flags.basePaths, "base", nil, "local copy `FILE` of a replaced chunk, which saves reading it from the origin; repeatable")
 	command.Flags().BoolVar(&flags.noPatch, "no-patch", false, "make no patch, so that workers download the whole file")
 	command.MarkFlagsMutuallyExclusive("base", "no-patch")
+	bindWriterFlags(command, &flags.options)
 	return bindClientCommand(command, flags.putChunk)
 }
 
 func (f *putFlags) putChunk(call invocation) error {
 	dataset, path := call.arguments[0], call.arguments[1]
+	if f.options.Reorganize && f.options.Writer == "" {
+		return errors.New("--reorganize needs --writer and --sequence")
+	}
 	var patch client.PatchResult
 	changes, err := f.submitChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
 		getDataset := func() (*pb.Dataset, error) { return call.client.GetDataset(ctx, dataset) }

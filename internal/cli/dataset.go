@@ -21,7 +21,8 @@ const indexUsage = "index `TABLE:FIELD,...` in new chunks; repeatable"
 
 func newDatasetCommand() *cobra.Command {
 	return newParentCommand("dataset", "Create, list, change and delete datasets",
-		newDatasetCreateCommand(), newDatasetListCommand(), newDatasetSetCommand(), newDatasetDeleteCommand())
+		newDatasetCreateCommand(), newDatasetListCommand(), newDatasetSetCommand(), newDatasetDeleteCommand(),
+		newDatasetWritersCommand())
 }
 
 func newDatasetCreateCommand() *cobra.Command {
@@ -67,8 +68,8 @@ func newDatasetCreateCommand() *cobra.Command {
 
 func newDatasetSetCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "set NAME [--replicas N] [--format FORMAT] [--parts=true|false] [--index TABLE:FIELD,...]",
-		Short:   "Change the replica floor, the format or the indexes of a dataset, or its use of parts",
+		Use:     "set NAME [--replicas N] [--format FORMAT] [--parts=true|false] [--index TABLE:FIELD,...] [--finalized-key KEY]",
+		Short:   "Change the replica floor, the format, the indexes or the finalized key of a dataset, or its use of parts",
 		Example: "  chunksched dataset set blocks --replicas 4\n  chunksched dataset set chain --index logs:address,topic1 --index transactions:hash",
 		Args:    requireArguments("NAME"),
 	}
@@ -76,7 +77,9 @@ func newDatasetSetCommand() *cobra.Command {
 	chunkFormat := addDatasetFormatFlag(command)
 	parts := command.Flags().Bool("parts", false, "serve large new chunks in parts until their whole copies exist. If never set, it is on unless most workers have an engine")
 	indexes := addIndexFlag(command, indexUsage+". It replaces the indexes of that table, and TABLE: removes them")
-	command.MarkFlagsOneRequired("replicas", "format", "parts", "index")
+	var finalizedKey *int64
+	addFinalizedKeyFlag(command, &finalizedKey, "expect no reorganization below `KEY`, which lets 'compact' merge the chunks there")
+	command.MarkFlagsOneRequired("replicas", "format", "parts", "index", "finalized-key")
 	return bindClientCommand(command, func(call invocation) error {
 		if call.Flags().Changed("replicas") && *replicas == 0 {
 			return errZeroReplicas
@@ -85,6 +88,7 @@ func newDatasetSetCommand() *cobra.Command {
 			return errors.New("--format is auto, but a dataset's format cannot be unset: expected jsonl, parquet, zip or opaque")
 		}
 		update := &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, Format: *chunkFormat, Indexes: *indexes}
+		update.FinalizedKey = finalizedKey
 		if call.Flags().Changed("parts") {
 			update.Parts = parts
 		}
@@ -144,6 +148,9 @@ func printDataset(call invocation, dataset *pb.Dataset) error {
 		}
 		if indexes := indexFlag(dataset.Indexes); len(indexes) > 0 {
 			optionsText += ", indexes " + indexes.String()
+		}
+		if dataset.FinalizedKey != nil {
+			optionsText += fmt.Sprintf(", finalized key %d", dataset.GetFinalizedKey())
 		}
 		output.addLine(
 			"dataset %s: replica floor %d, key field %q%s",

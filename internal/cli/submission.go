@@ -73,7 +73,9 @@ func (f *waitFlags) produceChanges(call invocation, produce changeProducer) ([]*
 func checkOutcomes(ctx context.Context, cluster *client.Client, changes []*pb.Change) error {
 	isListed := map[uint64]bool{}
 	for unchecked := slices.Clone(changes); len(unchecked) > 0; unchecked = unchecked[1:] {
-		if err := client.CheckOutcome(unchecked[0]); err != nil {
+		if err := client.CheckOutcome(unchecked[0]); err != nil && unchecked[0].GetWriter() != "" {
+			return fmt.Errorf("%w; 'dataset writers' shows how its writer continues", err)
+		} else if err != nil {
 			return fmt.Errorf("%w; to submit it again, use a new --idempotency-key", err)
 		}
 		for _, id := range unchecked[0].GetSharedChanges() {

@@ -18,6 +18,9 @@ func ValidateDatasetName(name string) error {
 	return validateName("dataset", name, maxDatasetNameLength)
 }
 
+// ValidateWriterName has the rules of ValidateDatasetName.
+func ValidateWriterName(name string) error { return validateName("writer", name, maxDatasetNameLength) }
+
 // validateName makes a name safe as a path element, URL segment, header value or label.
 // It runs for each request to a worker, of whose CPU time a regular expression took 2%.
 func validateName(kind, name string, maxLength int) error {

@@ -2,6 +2,7 @@
 package apierror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,10 +47,11 @@ func Convert(err error) *connect.Error {
 	}
 	if refusal, ok := errors.AsType[*catalog.Error](err); ok {
 		converted := connect.Errorf(connectCodes[refusal.Code], "%.*s", maxErrorLength, refusal.Message)
-		if refusal.Code != catalog.KeyConflict {
+		conflict := cmp.Or(refusal.Conflict, catalog.GetConflict(err))
+		if conflict == nil {
 			return converted
 		}
-		detail, _ := connectproto.NewErrorDetail(catalog.GetConflict(err)) // Its strings are valid UTF-8.
+		detail, _ := connectproto.NewErrorDetail(conflict) // Its strings are valid UTF-8.
 		return converted.WithDetail(detail)
 	}
 	switch {

@@ -146,6 +146,8 @@ func (s *apiService) previewInlineChange(ctx context.Context, request *pb.Change
 		return resolution.Change, err
 	})
 	switch addsVersion := preview.GetAddedCount() > 0 && preview.GetId() == 0; {
+	case catalog.IsDeferral(err) && request.GetWriter() != nil:
+		return nil
 	case err != nil:
 		return err
 	case requiresNewVersion && (!addsVersion || isVisible):
@@ -156,7 +158,9 @@ func (s *apiService) previewInlineChange(ctx context.Context, request *pb.Change
 	// What cannot be checked now is checked before the decision.
 	_, err = s.CheckChunks(ctx, &pb.CheckChunksRequest{
 		Dataset: request.GetDataset(), Chunks: []*pb.ChunkSpec{proto.CloneOf(request.Add[0])}, Description: description,
-		AllowEmpty: request.GetAllowEmpty(), AllowShrink: request.GetAllowShrink(), AllowSchemaChange: request.GetAllowSchemaChange(),
+		AllowEmpty: request.GetAllowEmpty(), AllowSchemaChange: request.GetAllowSchemaChange(),
+		// Only the resolution knows whether the guard applies to a writer's change.
+		AllowShrink: request.GetAllowShrink() || request.GetWriter() != nil,
 	})
 	return err
 }

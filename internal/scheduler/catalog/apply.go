@@ -46,6 +46,8 @@ type Observer interface {
 	// OnChangeUpdated follows a submission, a decision and the end of a change.
 	OnChangeUpdated(change Change)
 	OnDatasetUpdated(dataset Dataset)
+	// OnFinalizedKeyUpdated is called instead of OnDatasetUpdated.
+	OnFinalizedKeyUpdated(dataset Dataset)
 	OnSettingsUpdated()
 	OnNodeRevoked(name string)
 	OnDrainUpdated(name string, isDraining bool)
@@ -68,6 +70,9 @@ func (NopObserver) OnChangeUpdated(Change) {}
 
 // OnDatasetUpdated implements Observer.
 func (NopObserver) OnDatasetUpdated(Dataset) {}
+
+// OnFinalizedKeyUpdated implements Observer.
+func (NopObserver) OnFinalizedKeyUpdated(Dataset) {}
 
 // OnSettingsUpdated implements Observer.
 func (NopObserver) OnSettingsUpdated() {}

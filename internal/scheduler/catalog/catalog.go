@@ -64,6 +64,9 @@ type Catalog struct {
 	// frozenHashes is sorted, and never modified once it is loaded.
 	frozenHashes []truncatedHash
 
+	// writers is by getWriterKey. Its messages are replaced rather than modified.
+	writers btree.Map[string, *pb.Writer]
+
 	invitations btree.Map[string, *pb.Invitation]
 	ledger      usage.Ledger
 

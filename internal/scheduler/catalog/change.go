@@ -39,6 +39,10 @@ type changeRow struct {
 	skipReason, author           string
 	submittedAt                  int64
 	mergedIDs, sharedChanges     []uint64
+	writer                       *pb.WriterCall
+	finalizedKey                 *int64
+	requestedEnd                 int64
+	isCompaction                 bool
 
 	summary []keyRange
 	// digest is its term of the catalog's.
@@ -64,6 +68,8 @@ func newChange(record *pb.CatalogChange, dataset Dataset) Change {
 		needsRows: record.GetNeedsRows(), reverts: record.GetReverts(), skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(),
 		author: record.GetAuthor(), submittedAt: record.GetSubmittedAtUnixMilliseconds(),
 		mergedIDs: record.GetMergedIds(), sharedCount: record.GetSharedCount(), sharedChanges: record.GetSharedChanges(),
+		writer: record.GetWriter(), finalizedKey: record.FinalizedKey, requestedEnd: record.GetRequestedEnd(),
+		isCompaction: record.GetCompaction(),
 	}}
 }
 
@@ -74,6 +80,7 @@ func (c Change) toRecord() *pb.CatalogChange {
 		DecidedSequence: c.decidedSequence, Withdrawn: c.isWithdrawn, NewObjects: c.newObjects, NeedsRows: c.needsRows, Reverts: c.reverts,
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt,
 		MergedIds: c.mergedIDs, SharedCount: c.sharedCount, SharedChanges: c.sharedChanges,
+		Writer: c.writer, FinalizedKey: c.finalizedKey, RequestedEnd: c.requestedEnd, Compaction: c.isCompaction,
 	}
 }
 
@@ -84,6 +91,7 @@ func (c Change) ToProto() *pb.Change {
 		AddedCount: uint32(len(c.adds)), RemovedCount: uint32(len(c.removes)), AddedBytes: c.addedBytes, Unchanged: c.isUnchanged(),
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, SharedCount: c.sharedCount, SharedChanges: slices.Clone(c.sharedChanges),
 		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts, Ranges: encodeRanges(c.summary),
+		Writer: c.writer.GetName(), WriterSequence: c.writer.GetSequence(), RowsUnchanged: c.isCompaction,
 	}
 	for index, version := range c.adds {
 		if status.FirstVersion = c.adds[0].id; version.id != status.GetFirstVersion()+uint64(index) {
@@ -120,6 +128,7 @@ func (c *Catalog) linkChange(change Change) {
 	c.queueLengths.addChanges(change, +1)
 	dataset := change.dataset
 	dataset.pendingCount++
+	change.enterWriterQueue()
 	dataset.lastChange = max(dataset.lastChange, change.id)
 	for _, keys := range change.requestedKeys {
 		dataset.pendingRanges.Set(keys.start, pendingRange{keys, change})
@@ -144,6 +153,7 @@ func (c *Catalog) endChange(change Change, outcome *pb.Change) {
 	c.pendingChanges.Delete(change.id)
 	c.queueLengths.addChanges(change, -1)
 	change.dataset.pendingCount--
+	change.leaveWriterQueue()
 	for _, keys := range change.requestedKeys {
 		change.dataset.pendingRanges.Delete(keys.start)
 	}
@@ -167,6 +177,9 @@ func (c *Catalog) requireUndecidedChange(id uint64) (Change, error) {
 
 // CheckDecidable returns an error if an addition lacks anything for the decision, apart from replicas.
 func (c Change) CheckDecidable() error {
+	if c.awaitsPredecessor() {
+		return Errorf(Conflict, "change %d follows an undecided change of its writer", c.id)
+	}
 	for _, version := range c.adds {
 		if version.NeedsRoot() || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || version.Object() == ObjectWrong {
 			return Errorf(Conflict, "version %d of change %d lacks its root, its format or the check of its object", version.ID(), c.id)
@@ -193,7 +206,8 @@ func (c *Catalog) applyDecideChange(id uint64) error {
 // CanPublish reports whether no recovery from an archive with the records up to archivedSequence would undo
 // the publication of a pending change. The deletion of a dataset also waits for its other decided changes.
 func (c *Catalog) CanPublish(change Change, archivedSequence uint64) bool {
-	return change.IsDecisionInForce() && change.decidedSequence <= archivedSequence && (!change.deletesDataset || change.dataset.pendingCount == 1)
+	return change.IsDecisionInForce() && change.decidedSequence <= archivedSequence && change.Predecessor().IsZero() &&
+		(!change.deletesDataset || change.dataset.pendingCount == 1)
 }
 
 func (c *Catalog) applyPublishChange(id uint64) error {
@@ -232,14 +246,20 @@ func (c *Catalog) publishChange(change Change) {
 			if replaced := selectOverlapping(change.removes, version.getKeys()); len(replaced) > 0 {
 				version.stamp = replaced[0].stamp
 			}
+			if change.isCompaction {
+				change.inheritHighestStamp(version)
+				version.inheritRowsChangedAt(change.removes)
+			}
 		})
 		c.publishParts(version)
 	}
 	if restoresFormat {
 		c.setDatasetFormat(dataset, dataset.selectRestoredFormat())
 	}
-	c.stampKeys(change)
+	c.stampKeys(change, change.writer.GetName())
+	c.advanceFinalizedKey(change)
 	if change.deletesDataset {
+		dataset.writerRanges = nil
 		dataset.isDeleted, dataset.deletedRangeDigest = true, 0
 		dataset.deletedRanges.Clear()
 		c.updateDatasetDigest(dataset)
@@ -269,7 +289,7 @@ func (c *Catalog) applyCancelChange(effect *pb.CancelChange) error {
 // cancelChange stamps the keys, so that a retry of the change's job is refused. It completes outcome.
 func (c *Catalog) cancelChange(change Change, outcome *pb.Change) {
 	outcome.State, outcome.Snapshot = pb.ChangeState_CHANGE_STATE_CANCELLED, c.takeNumber()
-	c.stampKeys(change)
+	c.stampKeys(change, "")
 	c.abortChange(change, outcome)
 }
 
@@ -281,7 +301,13 @@ func (c *Catalog) applyFailChange(id uint64, message string) error {
 	return err
 }
 
+// abortChange also ends the later changes of the same writer.
 func (c *Catalog) abortChange(change Change, outcome *pb.Change) {
+	c.stopWriter(change, outcome)
+	c.discardChange(change, outcome)
+}
+
+func (c *Catalog) discardChange(change Change, outcome *pb.Change) {
 	for _, version := range change.adds {
 		c.expireVersion(version)
 	}

@@ -40,6 +40,7 @@ type Checkpoint struct {
 	uploads             *btree.Map[string, upload]
 	collectedUploads    *btree.Map[uint64, truncatedHash]
 	frozenHashes        []truncatedHash
+	writers             *btree.Map[string, *pb.Writer]
 	invitations         *btree.Map[string, *pb.Invitation]
 	ledger              usage.Ledger
 }
@@ -111,6 +112,7 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 		uploads:             c.uploads.Copy(),
 		collectedUploads:    c.collectedUploads.byAge.Copy(),
 		frozenHashes:        c.frozenHashes,
+		writers:             c.writers.Copy(),
 		invitations:         c.invitations.Copy(),
 		ledger:              c.ledger.Copy(),
 	}
@@ -153,6 +155,9 @@ func (c *Checkpoint) Records(lock sync.Locker) iter.Seq[*pb.CatalogCheckpointRec
 			}
 		}
 		c.emitHistory(emit)
+		for _, writer := range c.writers.Scan {
+			emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_Writer{Writer: writer}})
+		}
 		for _, invitation := range c.invitations.Scan {
 			emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_Invitation{Invitation: invitation}})
 		}

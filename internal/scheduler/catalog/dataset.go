@@ -37,6 +37,11 @@ type datasetRow struct {
 	allowsParts *bool
 	// indexes is a result of mergeIndexes.
 	indexes []*pb.TableIndexes
+	// finalizedKey and writerRanges are replaced rather than modified.
+	finalizedKey *int64
+	writerRanges []writerRange
+	// writerQueues has no empty queue.
+	writerQueues map[string]*writerQueue
 	// createdAt and createdSequence are the snapshot and the record of its creation, or zero if unknown.
 	createdAt, createdSequence uint64
 
@@ -72,13 +77,14 @@ type pendingRange struct {
 // ToProto returns the dataset's definition.
 func (d Dataset) ToProto() *pb.Dataset {
 	return &pb.Dataset{
-		Name:     d.name,
-		Replicas: uint32(d.replicas),
-		KeyField: d.keyField,
-		Format:   d.format,
-		Deleted:  d.isDeleted,
-		Parts:    d.allowsParts,
-		Indexes:  d.indexes,
+		Name:         d.name,
+		Replicas:     uint32(d.replicas),
+		KeyField:     d.keyField,
+		Format:       d.format,
+		Deleted:      d.isDeleted,
+		Parts:        d.allowsParts,
+		Indexes:      d.indexes,
+		FinalizedKey: d.finalizedKey,
 	}
 }
 
@@ -137,11 +143,12 @@ func (d Dataset) IteratePendingChanges(start, end int64) iter.Seq[Change] {
 	}
 }
 
-// findPendingRange returns the first of keys that a pending change other than ignoredID has requested. Its change is zero if there is none.
+// findPendingRange returns the first of keys that a pending change has requested, unless that change yields to others
+// or ends with ignoredID. Its change is zero if there is none.
 func (d Dataset) findPendingRange(keys keySet, ignoredID uint64) pendingRange {
 	for _, requested := range keys {
 		for pending := range iterateOverlapping(&d.pendingRanges, requested) {
-			if pending.change.id != ignoredID {
+			if !pending.change.endsWith(ignoredID) && !pending.change.yieldsToOthers() {
 				return pendingRange{requested.intersectWith(pending.keyRange), pending.change}
 			}
 		}
@@ -239,6 +246,8 @@ func (c *Catalog) addDataset(record *pb.CatalogDataset) Dataset {
 		lastChange:           record.GetLastChange(),
 		allowsParts:          definition.Parts,
 		indexes:              definition.GetIndexes(),
+		finalizedKey:         definition.FinalizedKey,
+		writerRanges:         decodeWriterRanges(record.GetWriterRanges()),
 		frozenHashGeneration: record.FrozenHashGeneration,
 		writtenEnd:           *cmp.Or(record.WrittenEnd, &allKeys.start),
 	}}
@@ -253,6 +262,7 @@ func (d Dataset) toRecord() *pb.CatalogDataset {
 		Id: d.id, Definition: d.ToProto(), ExplicitFormat: d.hasExplicitFormat, CreatedAt: d.createdAt, CreatedSequence: d.createdSequence,
 		DeletedBy: d.deletedBy, PreviousDeletion: d.previousDeletion, LastChange: d.lastChange,
 		FrozenHashGeneration: d.frozenHashGeneration, WrittenEnd: new(d.writtenEnd),
+		WriterRanges: encodeWriterRanges(d.writerRanges),
 	}
 }
 

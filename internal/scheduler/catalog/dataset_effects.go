@@ -78,7 +78,7 @@ func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	if keyField := request.GetKeyField(); keyField != "" && keyField != dataset.keyField {
 		return nil, Errorf(Invalid, "the key field of dataset %q is %q and cannot change: its chunks are sorted by it", dataset.name, dataset.keyField)
 	}
-	if err := validateReplicas(request.GetReplicas()); err != nil {
+	if err := cmp.Or(validateReplicas(request.GetReplicas()), dataset.validateFinalizedKey(request.FinalizedKey)); err != nil {
 		return nil, err
 	}
 	chunkFormat, err := resolveIndexes(dataset.indexes, request.GetIndexes(), request.GetFormat(), dataset.format)
@@ -86,11 +86,12 @@ func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 		return nil, err
 	}
 	update := &pb.Dataset{
-		Name:     dataset.name,
-		Replicas: request.GetReplicas(),
-		Format:   chunkFormat,
-		Parts:    request.Parts,
-		Indexes:  request.GetIndexes(),
+		Name:         dataset.name,
+		Replicas:     request.GetReplicas(),
+		Format:       chunkFormat,
+		Parts:        request.Parts,
+		Indexes:      request.GetIndexes(),
+		FinalizedKey: request.FinalizedKey,
 	}
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: update}}, nil
 }
@@ -185,6 +186,9 @@ func (c *Catalog) applyUpdateDataset(update *pb.Dataset) error {
 		dataset.indexes = indexes
 		c.reportDataset(dataset)
 	}
+	if update.FinalizedKey != nil {
+		c.setFinalizedKey(dataset, update.GetFinalizedKey())
+	}
 	if replicas := int(update.GetReplicas()); replicas != 0 && replicas != dataset.replicas {
 		dataset.replicas = replicas
 		c.reportDataset(dataset)
@@ -205,7 +209,7 @@ func (c *Catalog) applyDeleteDataset(effect *pb.DeleteDataset) error {
 		return Errorf(AlreadyExists, "a change of dataset %q has followed previous_change: %s", dataset.name, nodeprotocol.CallOrderRemedy)
 	}
 	for _, pending := range slices.Collect(dataset.IteratePendingChanges(allKeys.start, allKeys.end)) {
-		if !pending.IsDecided() {
+		if pending.IsPending() && !pending.IsDecided() {
 			c.cancelChange(pending, &pb.Change{Error: deletedDatasetMessage, CancelledBy: effect.GetAuthor()})
 		}
 	}
@@ -215,6 +219,9 @@ func (c *Catalog) applyDeleteDataset(effect *pb.DeleteDataset) error {
 		Id: c.lastChange, Author: effect.GetAuthor(), SubmittedAtUnixMilliseconds: c.commit.UnixMilliseconds, DecidedSequence: c.sequence + 1,
 	}, dataset)
 	c.linkChange(change)
+	for _, writer := range c.listStoredWriters(dataset.name) {
+		c.interruptWriter(writer, change, nil)
+	}
 	c.observer.OnChangeUpdated(change)
 	return c.answerWithChange(change.id)
 }

@@ -96,6 +96,8 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 	}
 	for _, change := range c.pendingChanges.Values() {
 		switch {
+		case !change.IsPending():
+			// It has ended with an earlier change of its writer.
 		case change.IsDecisionInForce():
 			c.publishChange(change)
 		case hasLostHistory:

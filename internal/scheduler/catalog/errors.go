@@ -32,8 +32,10 @@ const (
 type Error struct {
 	Code    ErrorCode
 	Message string
-	// Conflict is nil unless Code is KeyConflict. It is never modified.
+	// Conflict is nil unless Code is KeyConflict, or the request waits for a pending change. It is never modified.
 	Conflict *pb.Conflict
+	// isDeferral is described at IsDeferral. Code is then Unavailable.
+	isDeferral bool
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -151,10 +151,11 @@ func (c *Catalog) recordEndedChange(change Change, status *pb.Change) {
 		c.history.addEntry(merged, nil, stampedKeys, false, c.limits)
 	}
 	var contents []byte
-	if change.state == pb.ChangeState_CHANGE_STATE_VISIBLE && !change.deletesDataset {
+	if change.state == pb.ChangeState_CHANGE_STATE_VISIBLE && !change.deletesDataset && !change.isCompaction {
 		contents = change.encodeRevertContents()
 	}
-	isAppend := c.CommandVersion() >= 6 && len(change.adds) == 1 && len(change.removes)+len(change.mergedIDs) == 0
+	isAppend := c.CommandVersion() >= 6 && len(change.adds) == 1 && len(change.removes)+len(change.mergedIDs) == 0 ||
+		change.isCompaction || change.writer.GetReorganize()
 	c.history.addEntry(status, contents, stampedKeys, isAppend, c.limits)
 }
 
@@ -202,9 +203,14 @@ func (c *Catalog) RecentChangeIDs(before uint64, pendingOnly bool) iter.Seq[uint
 }
 
 // LatestEndedChangeIDs yields the IDs of the history's changes, except the unchanged ones, in the reverse order of their ends.
-func (c *Catalog) LatestEndedChangeIDs() iter.Seq[uint64] {
+// correctionsOnly also leaves out appends, reorganizations and compactions.
+func (c *Catalog) LatestEndedChangeIDs(correctionsOnly bool) iter.Seq[uint64] {
+	appends := &c.history.appends.entries
+	if correctionsOnly {
+		appends = &btree.Map[uint64, historyEntry]{}
+	}
 	return func(yield func(uint64) bool) {
-		for entry := range iterateInOrder(&c.history.altering.entries, &c.history.appends.entries, true) {
+		for entry := range iterateInOrder(&c.history.altering.entries, appends, true) {
 			if !yield(entry.id) {
 				return
 			}

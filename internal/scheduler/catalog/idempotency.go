@@ -64,6 +64,9 @@ func CheckIdempotencyKeyLength(length int) error {
 
 // FindRepetition returns the change of the request's idempotency key. Both results are nil if the key is empty or new.
 func (c *Catalog) FindRepetition(request *pb.ChangeRequest) (*pb.Change, error) {
+	if request.GetWriter() != nil {
+		return c.findWriterRepetition(request)
+	}
 	key := request.GetIdempotencyKey()
 	if err := CheckIdempotencyKeyLength(len(key)); err != nil {
 		return nil, err
@@ -93,13 +96,21 @@ func (c *Catalog) FindRepetition(request *pb.ChangeRequest) (*pb.Change, error) 
 
 // newIdempotencyReceipt returns nil for a request without a key.
 func newIdempotencyReceipt(request *pb.ChangeRequest) *pb.IdempotencyReceipt {
-	if request.GetIdempotencyKey() == "" {
+	if request.GetWriter() != nil {
+		return newWriterReceipt(request)
+	} else if request.GetIdempotencyKey() == "" {
 		return nil
 	}
-	key := hashText([]byte(request.GetDataset() + "\x00" + request.GetIdempotencyKey()))
 	// The URLs of new objects are left out, because a rerun uploads a collected object to a new one.
 	inputs := hashInputs{includesURLs: !request.GetNewObjects(), includesFormats: true}
-	return &pb.IdempotencyReceipt{KeyHigh: binary.BigEndian.Uint64(key[:]), KeyLow: binary.BigEndian.Uint64(key[8:]), RequestHash: hashRequest(request, inputs)}
+	return newReceipt([]byte(request.GetDataset()+"\x00"+request.GetIdempotencyKey()), hashRequest(request, inputs))
+}
+
+func newReceipt(keyText []byte, requestHash uint64) *pb.IdempotencyReceipt {
+	key := hashText(keyText)
+	return &pb.IdempotencyReceipt{
+		KeyHigh: binary.BigEndian.Uint64(key[:]), KeyLow: binary.BigEndian.Uint64(key[8:]), RequestHash: requestHash,
+	}
 }
 
 // hashInputs selects the optional inputs of hashRequest.

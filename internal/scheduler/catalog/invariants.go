@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -46,10 +47,13 @@ func (c *Catalog) CheckInvariants() error {
 		if change.id > c.lastChange || change.decidedSequence > c.sequence {
 			return fmt.Errorf("change %d is above last_change %d, or was decided after record %d", change.id, c.lastChange, c.sequence)
 		}
-		if err := change.checkVersions(); err != nil {
+		if err := cmp.Or(change.checkVersions(), c.checkWriterOrder(change)); err != nil {
 			return fmt.Errorf("change %d: %w", change.id, err)
 		}
 		digest.Add(change.computeDigest())
+	}
+	for _, writer := range c.writers.Scan {
+		digest.Add(computeWriterDigest(writer))
 	}
 	if expected := digest.Load(); c.digest != expected {
 		return fmt.Errorf("the digest is %x, and its contents give %x", c.digest, expected)

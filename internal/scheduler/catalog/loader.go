@@ -75,6 +75,8 @@ func (l *Loader) AddRecord(message *pb.CatalogCheckpointRecord) error {
 		}
 	case *pb.CatalogCheckpointRecord_CallReceipt:
 		c.calls.addReceipt(record.CallReceipt.GetCall(), record.CallReceipt.GetOutcome(), c.limits)
+	case *pb.CatalogCheckpointRecord_Writer:
+		c.setWriter(record.Writer)
 	case *pb.CatalogCheckpointRecord_Invitation:
 		c.invitations.Set(record.Invitation.GetId(), record.Invitation)
 	case *pb.CatalogCheckpointRecord_UsageAccount:

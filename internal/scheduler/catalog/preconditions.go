@@ -139,6 +139,9 @@ func (r *resolver) newBoundaryError(version Version, message string) error {
 
 func (r *resolver) newPendingConflict(pending pendingRange) error {
 	change := pending.change
+	if change.isCompaction || r.request.GetWriter() != nil {
+		return r.newDeferral(pending)
+	}
 	remedy := fmt.Sprintf("wait for it, or replace it with --supersede %d", change.id)
 	if change.IsDecided() {
 		remedy = "it is already decided, so wait until it is visible"

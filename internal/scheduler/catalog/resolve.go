@@ -88,6 +88,9 @@ func (c *Catalog) ResolveParsedChange(parsed ParsedChange, author string, number
 	if err != nil {
 		return Resolution{Work: r.work}, err
 	}
+	if request.GetWriter() != nil {
+		return r.resolveWriterCall(requested, author)
+	}
 	return r.resolveEffect(requested, defaultBase, author)
 }
 
@@ -114,6 +117,9 @@ func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author 
 // resolveContents returns a change without an ID or, if an identical one is pending, one with only its ID and unstampedKeys.
 func (r *resolver) resolveContents(whole contents, defaultBase uint64) (Change, error) {
 	request := r.request
+	if request.GetCompaction() {
+		return r.resolveCompaction(whole)
+	}
 	if err := cmp.Or(r.selectBase(defaultBase), r.selectSeenChanges(whole), r.selectSuperseded(whole)); err != nil {
 		return Change{}, err
 	}
@@ -138,6 +144,12 @@ func (r *resolver) resolveContents(whole contents, defaultBase uint64) (Change, 
 	}
 	change.priority, change.reverts = request.GetPriority(), request.GetRevertChange()
 	change.newObjects, change.needsRows = request.GetNewObjects() || change.reverts != 0, !request.GetAllowEmpty() && change.reverts == 0
+	change.writer, change.finalizedKey = request.GetWriter(), request.FinalizedKey
+	if change.writer != nil {
+		if change.requestedEnd = allKeys.start; len(whole.adds) > 0 {
+			change.requestedEnd = whole.adds[len(whole.adds)-1].end
+		}
+	}
 	if err := skipped.describeIn(change); err != nil {
 		return Change{}, err
 	}
@@ -292,7 +304,8 @@ func (r *resolver) matchVisible(requested contents) (matched []Version, err erro
 func (r *resolver) isIdenticalTo(d difference, pending Change) bool {
 	return slices.Equal(d.change.requestedKeys, pending.requestedKeys) && slices.Equal(d.change.removes, pending.removes) &&
 		slices.EqualFunc(d.change.adds, pending.adds, Version.repeatsAddition) && !slices.ContainsFunc(pending.adds, r.waivesCheckOf) &&
-		!r.statesOtherTables(pending)
+		!r.statesOtherTables(pending) && r.request.GetWriter() == nil && !pending.isCompaction &&
+		areKeysEqual(r.request.FinalizedKey, pending.finalizedKey)
 }
 
 // waivesCheckOf reports whether a pending version can still fail a check from which the request is exempt.
@@ -333,7 +346,10 @@ func (r *resolver) validateAdditions(change Change) error {
 			return err
 		}
 	}
-	if request.GetAllowShrink() || len(change.adds) == 0 || len(change.removes) == 0 {
+	if change.isCompaction {
+		return change.compareCompactedTables()
+	}
+	if request.GetAllowShrink() || change.isAtHead() || len(change.adds) == 0 || len(change.removes) == 0 {
 		return nil
 	}
 	for _, shrinkage := range replacement.New(describeSizes(change.adds), nil).CompareWith(describeSizes(change.removes)) {

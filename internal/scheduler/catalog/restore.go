@@ -130,7 +130,7 @@ func (c *Catalog) resolveRollbackSteps(rollback Rollback, dataset Dataset, steps
 	}
 	// A later change that is still pending would survive the rollback, although its keys do not differ yet.
 	for pending := range iterateOverlapping(&dataset.pendingRanges, allKeys) {
-		if id := pending.change.id; !isJoined[id] && rollback.Backup.findPendingChange(id).IsZero() {
+		if id := pending.change.id; !isJoined[id] && !pending.change.isCompaction && rollback.Backup.findPendingChange(id).IsZero() {
 			return nil, r.newPendingConflict(pending)
 		}
 	}

@@ -68,6 +68,8 @@ func (r *resolver) findRevertibleChange(id uint64) (*pb.Change, *pb.RevertConten
 		return nil, nil, Errorf(Conflict, "change %d cannot be reverted alone: the upgrade merged it into change %d", id, status.GetSupersededBy())
 	case status.GetState() != pb.ChangeState_CHANGE_STATE_VISIBLE:
 		return nil, nil, Errorf(Conflict, "change %d never became visible, so there is nothing to revert", id)
+	case status.GetRowsUnchanged():
+		return nil, nil, Errorf(Conflict, "change %d is a compaction and changed no row, so there is nothing to revert", id)
 	case status.GetUnchanged():
 		return nil, nil, Errorf(Conflict, "change %d changed no chunk, so there is nothing to revert", id)
 	}

@@ -112,7 +112,8 @@ func (r *resolver) selectOverwrittenStamps(keys keySet) error {
 // findUnseenStamp returns a decision of the entry's keys that the request has not seen.
 func (r *resolver) findUnseenStamp(entry stampedRange) (unseen stampedRange, found bool) {
 	seen := selectOverlapping(r.seenVersions, entry.keyRange)
-	if entry.stamp.number <= r.base || len(seen) > 0 && entry.stamp.number <= seen[0].visibleFrom {
+	if entry.stamp.number <= r.base || len(seen) > 0 && entry.stamp.number <= seen[0].visibleFrom ||
+		r.request.GetWriter() != nil && r.dataset.isStampOfWriter(entry.keyRange, r.request.GetWriter().GetName()) {
 		return stampedRange{}, false
 	} else if !r.isSeenChange[entry.stamp.change] {
 		return entry, true
@@ -135,7 +136,9 @@ func (r *resolver) listUnseenStamps(keys keySet) (unseen []stampedRange, visitCo
 	return unseen, visitCount
 }
 
-func (r *resolver) hasSeenDecisions() bool { return r.isSeenChange != nil || len(r.seenVersions) > 0 }
+func (r *resolver) hasSeenDecisions() bool {
+	return r.isSeenChange != nil || len(r.seenVersions) > 0 || r.request.GetWriter() != nil
+}
 
 // getEffectBase returns pb.SubmitChange.Base. Seen changes and versions have stamps above the request's base, so
 // the effect relies on its resolution, and is stale once any of its keys is decided again.

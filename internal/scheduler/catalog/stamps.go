@@ -60,12 +60,13 @@ func (d Dataset) listStampsAbove(keys keySet, number uint64) (newer []stampedRan
 
 func (c Change) listStampedKeys() keySet { return c.requestedKeys.subtractSet(c.unstampedKeys) }
 
-// stampKeys stamps the requested keys of change with the current commit.
-func (c *Catalog) stampKeys(change Change) {
+// stampKeys stamps the requested keys of change with the current commit. writer may alter them again, if not empty.
+func (c *Catalog) stampKeys(change Change, writer string) {
 	dataset := change.dataset
 	for _, keys := range change.listStampedKeys() {
 		value := stamp{c.takeNumber(), change.id}
 		dataset.clearDeletedRanges(keys)
+		dataset.setStampWriter(keys, writer)
 		for segment, version := range dataset.iterateSegments(keys) {
 			if version.IsZero() {
 				dataset.setDeletedRange(stampedRange{segment, value})

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -53,7 +54,7 @@ func (c *Catalog) joinChange(identical Change, _ *pb.SubmitChange) error {
 }
 
 func (c *Catalog) addChange(change Change, effect *pb.SubmitChange) error {
-	if err := c.checkResolution(change, effect); err != nil {
+	if err := cmp.Or(c.checkWriterCall(change, effect), c.checkResolution(change, effect)); err != nil {
 		return err
 	}
 	if err := c.decodeVersions(change, effect); err != nil {
@@ -62,8 +63,10 @@ func (c *Catalog) addChange(change Change, effect *pb.SubmitChange) error {
 	c.lastChange++
 	change.id, change.submittedAt = c.lastChange, c.commit.UnixMilliseconds
 	if superseded := c.PendingChange(effect.GetSupersede()); !superseded.IsZero() {
-		c.cancelChange(superseded, &pb.Change{Error: fmt.Sprintf("superseded by change %d", change.id), SupersededBy: change.id, CancelledBy: change.author})
+		c.supersedeChange(superseded, change)
 	}
+	c.cancelYieldingCompactions(change)
+	c.advanceWriters(change)
 	c.linkChange(change)
 	for _, version := range change.adds {
 		c.lastVersion++
@@ -79,7 +82,8 @@ func (c *Catalog) addChange(change Change, effect *pb.SubmitChange) error {
 		c.observer.OnChangeUpdated(change)
 		return nil
 	}
-	c.stampKeys(change)
+	c.stampKeys(change, change.writer.GetName())
+	c.advanceFinalizedKey(change)
 	outcome := &pb.Change{State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: effect.GetResolvedNumber()}
 	if c.outcome.TakesNumber {
 		outcome.Snapshot = c.commit.Number
@@ -103,7 +107,8 @@ func (c *Catalog) checkResolution(change Change, effect *pb.SubmitChange) error 
 			return newStaleError("the change to supersede is decided or has ended")
 		}
 	}
-	if !dataset.findPendingRange(change.requestedKeys, effect.GetSupersede()).change.IsZero() {
+	if !dataset.findPendingRange(change.requestedKeys, effect.GetSupersede()).change.IsZero() ||
+		change.isCompaction && len(change.listYieldingCompactions()) > 0 {
 		return newStaleError("another change of its keys is pending")
 	}
 	sinceResolution, _ := dataset.listStampsAbove(change.unstampedKeys, effect.GetResolvedNumber())

@@ -26,11 +26,20 @@ func (c *Catalog) applyWithdrawDecision(id uint64) error {
 	if change.IsZero() || !change.IsDecisionInForce() || change.deletesDataset {
 		return Errorf(Conflict, "change %d has no decision that can be withdrawn", id)
 	}
+	// A recovery would otherwise publish the later changes of its writer without it.
+	for _, withdrawn := range append(change.listSuccessors(), change) {
+		if withdrawn.IsDecisionInForce() {
+			c.withdrawDecision(withdrawn)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) withdrawDecision(change Change) {
 	c.preserveChange(change)
 	change.isWithdrawn, change.decidedSequence = true, c.sequence+1
 	c.updateChangeDigest(change)
 	c.observer.OnChangeUpdated(change)
-	return nil
 }
 
 func (c *Catalog) applyReopenChange(id uint64) error {

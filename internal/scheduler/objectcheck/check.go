@@ -118,6 +118,7 @@ func (c *Checker) checkObject(ctx context.Context, check objectcore.Check) *pb.O
 
 func isContentsError(err error) bool {
 	return format.IsInvalid(err) || errors.Is(err, errOtherContents) || errors.Is(err, errOtherSchema) || errors.Is(err, replacement.ErrShrink) ||
+		errors.Is(err, replacement.ErrRowCount) ||
 		errors.Is(err, format.ErrOtherTables)
 }
 

@@ -68,6 +68,9 @@ func (c *Checker) compareTables(ctx context.Context, check objectcore.Check, fil
 	if err := reads.Wait(); err != nil {
 		return err
 	}
+	if check.Tables.IsCompaction {
+		return replacement.RequireEqualRowCounts(added, removed)
+	}
 	return replacement.CompareTables(added, removed, !check.NeedsRows)
 }
 

@@ -43,6 +43,8 @@ type TableCheck struct {
 	// AddedChunks must have no table that is much smaller than in RemovedChunks.
 	AddedChunks   []*pb.ChunkSpec
 	RemovedChunks []Reference
+	// IsCompaction requires equal row counts instead.
+	IsCompaction bool
 }
 
 // Reference is a chunk that an addition is compared with.
@@ -121,6 +123,7 @@ func (t *Tracker) describeTableCheck(task *objectTask) *TableCheck {
 	if version.NeedsRowCheck() {
 		adds, removes := version.ListConnectedVersions()
 		check.AddedChunks, check.RemovedChunks = describeVersions(adds), DescribeReferences(removes)
+		check.IsCompaction = version.Change().IsCompaction()
 	}
 	return check
 }

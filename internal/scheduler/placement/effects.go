@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -109,6 +111,12 @@ func (s catalogObserver) OnChangeUpdated(stored catalog.Change) {
 }
 
 func (s catalogObserver) OnDatasetUpdated(dataset catalog.Dataset) { s.touchDataset(dataset) }
+
+func (s catalogObserver) OnFinalizedKeyUpdated(dataset catalog.Dataset) {
+	if t := &s.transaction; !slices.Contains(t.finalizedDatasets, dataset) {
+		t.numbered, t.finalizedDatasets = true, append(t.finalizedDatasets, dataset)
+	}
+}
 
 func (s catalogObserver) OnSettingsUpdated() {
 	s.updateRoutedSettings()

@@ -19,6 +19,8 @@ type transaction struct {
 	workers          []Worker
 	// addedVersions are those of the current effect.
 	addedVersions []Version
+	// finalizedDatasets have a new finalized key. They are not in result.Datasets, whose chunks the planner reviews.
+	finalizedDatasets []Dataset
 	// routed holds the routing entry of each of result.Versions before the command.
 	routed []routingEntry
 }

@@ -20,7 +20,8 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	if result.SettingsChanged {
 		delta.Settings, delta.RevokedNodes = s.routedSettings.ToProto(), s.RevokedNodes()
 	}
-	for _, dataset := range result.Datasets {
+	isListed := func(dataset Dataset) bool { return slices.Contains(result.Datasets, dataset) }
+	for _, dataset := range append(slices.DeleteFunc(s.transaction.finalizedDatasets, isListed), result.Datasets...) {
 		if s.catalog.RoutedDataset(dataset.Name(), s.ArchivedSequence()) == dataset {
 			delta.Datasets = append(delta.Datasets, dataset.ToRouting())
 		}

@@ -18,6 +18,7 @@ func (c *Core) ListDatasets() *pb.ListDatasetsResponse {
 	for dataset := range c.state.Datasets() {
 		response.Datasets = append(response.Datasets, &pb.DatasetInfo{
 			Dataset: c.describeDataset(dataset, partSize), VisibleChunks: dataset.VisibleChunks(), VisibleBytes: dataset.VisibleBytes(),
+			Writers: c.state.Catalog().ListWriters(dataset), EndKey: dataset.GetEndKey(),
 		})
 	}
 	return response

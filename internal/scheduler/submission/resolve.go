@@ -70,6 +70,9 @@ func hasAllKeys(submissions []*submission) bool {
 
 // answerRequests returns once every submission has an answer that the archive would reproduce.
 func (c *submissionCall) answerRequests(ctx context.Context) error {
+	if c.isQueued() {
+		return c.answerInWriterOrder(ctx)
+	}
 	if c.isDryRun || c.usesAnyLeader {
 		if err := c.synchronizeState(ctx); err != nil {
 			return err

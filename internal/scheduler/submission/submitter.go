@@ -37,6 +37,7 @@ type Submitter struct {
 	checkRequest CheckFunc
 	group        submissionGroup
 	authorLocks  authorLocks
+	writerQueues writerQueues
 }
 
 // NewSubmitter returns a submitter that calls checkRequest before it resolves a request.

@@ -319,7 +319,9 @@ type DatasetInfo struct {
 	VisibleChunks int64                  `protobuf:"varint,2,opt,name=visible_chunks,json=visibleChunks,proto3" json:"visible_chunks,omitempty"`
 	VisibleBytes  int64                  `protobuf:"varint,3,opt,name=visible_bytes,json=visibleBytes,proto3" json:"visible_bytes,omitempty"`
 	// In the order of their names.
-	Writers       []*Writer `protobuf:"bytes,5,rep,name=writers,proto3" json:"writers,omitempty"`
+	Writers []*Writer `protobuf:"bytes,5,rep,name=writers,proto3" json:"writers,omitempty"`
+	// The end of the last visible chunk, if there is one.
+	EndKey        *int64 `protobuf:"varint,6,opt,name=end_key,json=endKey,proto3,oneof" json:"end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *DatasetInfo) GetWriters() []*Writer {
 		return x.Writers
 	}
 	return nil
+}
+
+func (x *DatasetInfo) GetEndKey() int64 {
+	if x != nil && x.EndKey != nil {
+		return *x.EndKey
+	}
+	return 0
 }
 
 type DeleteDatasetRequest struct {
@@ -5345,12 +5354,15 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"\x15\n" +
 	"\x13ListDatasetsRequest\"N\n" +
 	"\x14ListDatasetsResponse\x126\n" +
-	"\bdatasets\x18\x01 \x03(\v2\x1a.chunksched.v1.DatasetInfoR\bdatasets\"\xc2\x01\n" +
+	"\bdatasets\x18\x01 \x03(\v2\x1a.chunksched.v1.DatasetInfoR\bdatasets\"\xec\x01\n" +
 	"\vDatasetInfo\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
 	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\x12/\n" +
-	"\awriters\x18\x05 \x03(\v2\x15.chunksched.v1.WriterR\awritersJ\x04\b\x04\x10\x05\"\x9d\x02\n" +
+	"\awriters\x18\x05 \x03(\v2\x15.chunksched.v1.WriterR\awriters\x12\x1c\n" +
+	"\aend_key\x18\x06 \x01(\x03H\x00R\x06endKey\x88\x01\x01B\n" +
+	"\n" +
+	"\b_end_keyJ\x04\b\x04\x10\x05\"\x9d\x02\n" +
 	"\x14DeleteDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
@@ -6078,6 +6090,7 @@ func file_chunksched_v1_api_proto_init() {
 	file_chunksched_v1_load_proto_init()
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_volunteers_proto_init()
+	file_chunksched_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[57].OneofWrappers = []any{}

@@ -1441,7 +1441,10 @@ type SubmitChange struct {
 	// The pending change that the same commit cancels, or zero.
 	Supersede uint64 `protobuf:"varint,6,opt,name=supersede,proto3" json:"supersede,omitempty"`
 	// Without change. Set if the request has an idempotency key.
-	Receipt       *IdempotencyReceipt `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt *IdempotencyReceipt `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Of a writer's call: the snapshot of the WriterStop that it ends, or zero. Such a call also supersedes the
+	// writer's changes after supersede.
+	ResumedStop   uint64 `protobuf:"varint,30,opt,name=resumed_stop,json=resumedStop,proto3" json:"resumed_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,6 +1526,13 @@ func (x *SubmitChange) GetReceipt() *IdempotencyReceipt {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *SubmitChange) GetResumedStop() uint64 {
+	if x != nil {
+		return x.ResumedStop
+	}
+	return 0
 }
 
 type FailChange struct {
@@ -1974,6 +1984,7 @@ type CatalogCheckpointRecord struct {
 	//	*CatalogCheckpointRecord_FrozenHashes
 	//	*CatalogCheckpointRecord_Invitation
 	//	*CatalogCheckpointRecord_UsageAccount
+	//	*CatalogCheckpointRecord_Writer
 	Record        isCatalogCheckpointRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2151,6 +2162,15 @@ func (x *CatalogCheckpointRecord) GetUsageAccount() *UsageAccount {
 	return nil
 }
 
+func (x *CatalogCheckpointRecord) GetWriter() *Writer {
+	if x != nil {
+		if x, ok := x.Record.(*CatalogCheckpointRecord_Writer); ok {
+			return x.Writer
+		}
+	}
+	return nil
+}
+
 type isCatalogCheckpointRecord_Record interface {
 	isCatalogCheckpointRecord_Record()
 }
@@ -2222,6 +2242,11 @@ type CatalogCheckpointRecord_UsageAccount struct {
 	UsageAccount *UsageAccount `protobuf:"bytes,201,opt,name=usage_account,json=usageAccount,proto3,oneof"`
 }
 
+type CatalogCheckpointRecord_Writer struct {
+	// Without next_key.
+	Writer *Writer `protobuf:"bytes,210,opt,name=writer,proto3,oneof"`
+}
+
 func (*CatalogCheckpointRecord_Header) isCatalogCheckpointRecord_Record() {}
 
 func (*CatalogCheckpointRecord_CommandVersion) isCatalogCheckpointRecord_Record() {}
@@ -2251,6 +2276,8 @@ func (*CatalogCheckpointRecord_FrozenHashes) isCatalogCheckpointRecord_Record() 
 func (*CatalogCheckpointRecord_Invitation) isCatalogCheckpointRecord_Record() {}
 
 func (*CatalogCheckpointRecord_UsageAccount) isCatalogCheckpointRecord_Record() {}
+
+func (*CatalogCheckpointRecord_Writer) isCatalogCheckpointRecord_Record() {}
 
 type CatalogHeader struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2826,7 +2853,9 @@ type CatalogDataset struct {
 	// Set if frozen hashes apply to it: the key generation that is part of them.
 	FrozenHashGeneration *uint64 `protobuf:"varint,9,opt,name=frozen_hash_generation,json=frozenHashGeneration,proto3,oneof" json:"frozen_hash_generation,omitempty"`
 	// The highest end of a chunk that has been visible. A loader raises it to those of the versions.
-	WrittenEnd    *int64 `protobuf:"varint,10,opt,name=written_end,json=writtenEnd,proto3,oneof" json:"written_end,omitempty"`
+	WrittenEnd *int64 `protobuf:"varint,10,opt,name=written_end,json=writtenEnd,proto3,oneof" json:"written_end,omitempty"`
+	// Disjoint, and in key order.
+	WriterRanges  []*WriterRange `protobuf:"bytes,30,rep,name=writer_ranges,json=writerRanges,proto3" json:"writer_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2931,6 +2960,74 @@ func (x *CatalogDataset) GetWrittenEnd() int64 {
 	return 0
 }
 
+func (x *CatalogDataset) GetWriterRanges() []*WriterRange {
+	if x != nil {
+		return x.WriterRanges
+	}
+	return nil
+}
+
+// WriterRange has keys whose stamps are those of one writer's changes.
+type WriterRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Writer        string                 `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriterRange) Reset() {
+	*x = WriterRange{}
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterRange) ProtoMessage() {}
+
+func (x *WriterRange) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterRange.ProtoReflect.Descriptor instead.
+func (*WriterRange) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *WriterRange) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *WriterRange) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *WriterRange) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
 type CatalogVersion struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2969,7 +3066,7 @@ type CatalogVersion struct {
 
 func (x *CatalogVersion) Reset() {
 	*x = CatalogVersion{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3078,7 @@ func (x *CatalogVersion) String() string {
 func (*CatalogVersion) ProtoMessage() {}
 
 func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3091,7 @@ func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogVersion.ProtoReflect.Descriptor instead.
 func (*CatalogVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CatalogVersion) GetId() uint64 {
@@ -3181,7 +3278,7 @@ type VersionDetails struct {
 
 func (x *VersionDetails) Reset() {
 	*x = VersionDetails{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3290,7 @@ func (x *VersionDetails) String() string {
 func (*VersionDetails) ProtoMessage() {}
 
 func (x *VersionDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3303,7 @@ func (x *VersionDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDetails.ProtoReflect.Descriptor instead.
 func (*VersionDetails) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VersionDetails) GetParent() uint64 {
@@ -3280,7 +3377,7 @@ type DeletedRange struct {
 
 func (x *DeletedRange) Reset() {
 	*x = DeletedRange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3389,7 @@ func (x *DeletedRange) String() string {
 func (*DeletedRange) ProtoMessage() {}
 
 func (x *DeletedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3402,7 @@ func (x *DeletedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedRange.ProtoReflect.Descriptor instead.
 func (*DeletedRange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeletedRange) GetDataset() uint64 {
@@ -3370,6 +3467,12 @@ type CatalogChange struct {
 	MergedIds     []uint64 `protobuf:"varint,16,rep,packed,name=merged_ids,json=mergedIds,proto3" json:"merged_ids,omitempty"`
 	SharedCount   uint32   `protobuf:"varint,17,opt,name=shared_count,json=sharedCount,proto3" json:"shared_count,omitempty"`
 	SharedChanges []uint64 `protobuf:"varint,18,rep,packed,name=shared_changes,json=sharedChanges,proto3" json:"shared_changes,omitempty"`
+	// As in ChangeRequest.
+	Writer       *WriterCall `protobuf:"bytes,30,opt,name=writer,proto3" json:"writer,omitempty"`
+	FinalizedKey *int64      `protobuf:"varint,31,opt,name=finalized_key,json=finalizedKey,proto3,oneof" json:"finalized_key,omitempty"`
+	Compaction   bool        `protobuf:"varint,32,opt,name=compaction,proto3" json:"compaction,omitempty"`
+	// Of a writer's change: the end of the request's last chunk, or the lowest key.
+	RequestedEnd int64 `protobuf:"varint,33,opt,name=requested_end,json=requestedEnd,proto3" json:"requested_end,omitempty"`
 	// Its decision is withdrawn, and it is not yet reopened.
 	Withdrawn bool `protobuf:"varint,19,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The generation that the record of decided_sequence has reserved, or zero.
@@ -3380,7 +3483,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3495,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3508,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CatalogChange) GetId() uint64 {
@@ -3534,6 +3637,34 @@ func (x *CatalogChange) GetSharedChanges() []uint64 {
 	return nil
 }
 
+func (x *CatalogChange) GetWriter() *WriterCall {
+	if x != nil {
+		return x.Writer
+	}
+	return nil
+}
+
+func (x *CatalogChange) GetFinalizedKey() int64 {
+	if x != nil && x.FinalizedKey != nil {
+		return *x.FinalizedKey
+	}
+	return 0
+}
+
+func (x *CatalogChange) GetCompaction() bool {
+	if x != nil {
+		return x.Compaction
+	}
+	return false
+}
+
+func (x *CatalogChange) GetRequestedEnd() int64 {
+	if x != nil {
+		return x.RequestedEnd
+	}
+	return 0
+}
+
 func (x *CatalogChange) GetWithdrawn() bool {
 	if x != nil {
 		return x.Withdrawn
@@ -3563,7 +3694,7 @@ type EndedChange struct {
 
 func (x *EndedChange) Reset() {
 	*x = EndedChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3706,7 @@ func (x *EndedChange) String() string {
 func (*EndedChange) ProtoMessage() {}
 
 func (x *EndedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3719,7 @@ func (x *EndedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedChange.ProtoReflect.Descriptor instead.
 func (*EndedChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EndedChange) GetStatus() *Change {
@@ -3631,7 +3762,7 @@ type StampedKeys struct {
 
 func (x *StampedKeys) Reset() {
 	*x = StampedKeys{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3774,7 @@ func (x *StampedKeys) String() string {
 func (*StampedKeys) ProtoMessage() {}
 
 func (x *StampedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3787,7 @@ func (x *StampedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampedKeys.ProtoReflect.Descriptor instead.
 func (*StampedKeys) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StampedKeys) GetRanges() []*KeyRange {
@@ -3684,7 +3815,7 @@ type RevertContents struct {
 
 func (x *RevertContents) Reset() {
 	*x = RevertContents{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3827,7 @@ func (x *RevertContents) String() string {
 func (*RevertContents) ProtoMessage() {}
 
 func (x *RevertContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3840,7 @@ func (x *RevertContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertContents.ProtoReflect.Descriptor instead.
 func (*RevertContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevertContents) GetAdded() []*KeyRange {
@@ -3739,7 +3870,7 @@ type IdempotencyReceipt struct {
 
 func (x *IdempotencyReceipt) Reset() {
 	*x = IdempotencyReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3882,7 @@ func (x *IdempotencyReceipt) String() string {
 func (*IdempotencyReceipt) ProtoMessage() {}
 
 func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3895,7 @@ func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyReceipt.ProtoReflect.Descriptor instead.
 func (*IdempotencyReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *IdempotencyReceipt) GetKeyHigh() uint64 {
@@ -3807,7 +3938,7 @@ type CallReceipt struct {
 
 func (x *CallReceipt) Reset() {
 	*x = CallReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3950,7 @@ func (x *CallReceipt) String() string {
 func (*CallReceipt) ProtoMessage() {}
 
 func (x *CallReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3963,7 @@ func (x *CallReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReceipt.ProtoReflect.Descriptor instead.
 func (*CallReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CallReceipt) GetCall() *Call {
@@ -3867,7 +3998,7 @@ type CatalogUpload struct {
 
 func (x *CatalogUpload) Reset() {
 	*x = CatalogUpload{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +4010,7 @@ func (x *CatalogUpload) String() string {
 func (*CatalogUpload) ProtoMessage() {}
 
 func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +4023,7 @@ func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogUpload.ProtoReflect.Descriptor instead.
 func (*CatalogUpload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CatalogUpload) GetUrl() string {
@@ -3954,7 +4085,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[36]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4097,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[36]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4110,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Roster) GetNames() []string {
@@ -4029,7 +4160,7 @@ type UpdateRoster struct {
 
 func (x *UpdateRoster) Reset() {
 	*x = UpdateRoster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[37]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4172,7 @@ func (x *UpdateRoster) String() string {
 func (*UpdateRoster) ProtoMessage() {}
 
 func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[37]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4185,7 @@ func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRoster.ProtoReflect.Descriptor instead.
 func (*UpdateRoster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UpdateRoster) GetAdded() []string {
@@ -4191,7 +4322,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\" \n" +
 	"\n" +
 	"RevokeNode\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xd4\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xf7\x02\n" +
 	"\fSubmitChange\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.CatalogChangeR\x06change\x121\n" +
 	"\x04adds\x18\x02 \x03(\v2\x1d.chunksched.v1.CatalogVersionR\x04adds\x12\x12\n" +
@@ -4199,7 +4330,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x0fresolved_number\x18\x04 \x01(\x04R\x0eresolvedNumber\x12C\n" +
 	"\x0fresolved_format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x0eresolvedFormat\x12\x1c\n" +
 	"\tsupersede\x18\x06 \x01(\x04R\tsupersede\x12;\n" +
-	"\areceipt\x18\a \x01(\v2!.chunksched.v1.IdempotencyReceiptR\areceipt\"6\n" +
+	"\areceipt\x18\a \x01(\v2!.chunksched.v1.IdempotencyReceiptR\areceipt\x12!\n" +
+	"\fresumed_stop\x18\x1e \x01(\x04R\vresumedStop\"6\n" +
 	"\n" +
 	"FailChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -4230,7 +4362,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"CommitAges\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12 \n" +
-	"\vnanoseconds\x18\x02 \x03(\x03R\vnanoseconds\"\xfa\x06\n" +
+	"\vnanoseconds\x18\x02 \x03(\x03R\vnanoseconds\"\xac\a\n" +
 	"\x17CatalogCheckpointRecord\x126\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.chunksched.v1.CatalogHeaderH\x00R\x06header\x12*\n" +
 	"\x0fcommand_version\x18\xf4\x03 \x01(\rH\x00R\x0ecommandVersion\x129\n" +
@@ -4249,7 +4381,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
 	"invitation\x12C\n" +
-	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
+	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccount\x120\n" +
+	"\x06writer\x18\xd2\x01 \x01(\v2\x15.chunksched.v1.WriterH\x00R\x06writerB\b\n" +
 	"\x06record\"\xd3\b\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
@@ -4316,7 +4449,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1f\n" +
 	"\vlast_number\x18\x04 \x01(\x04R\n" +
 	"lastNumber\x12#\n" +
-	"\rstarts_branch\x18\x05 \x01(\bR\fstartsBranch\"\xc4\x03\n" +
+	"\rstarts_branch\x18\x05 \x01(\bR\fstartsBranch\"\x85\x04\n" +
 	"\x0eCatalogDataset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\n" +
@@ -4334,9 +4467,14 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x16frozen_hash_generation\x18\t \x01(\x04H\x00R\x14frozenHashGeneration\x88\x01\x01\x12$\n" +
 	"\vwritten_end\x18\n" +
 	" \x01(\x03H\x01R\n" +
-	"writtenEnd\x88\x01\x01B\x19\n" +
+	"writtenEnd\x88\x01\x01\x12?\n" +
+	"\rwriter_ranges\x18\x1e \x03(\v2\x1a.chunksched.v1.WriterRangeR\fwriterRangesB\x19\n" +
 	"\x17_frozen_hash_generationB\x0e\n" +
-	"\f_written_end\"\xc4\x06\n" +
+	"\f_written_end\"M\n" +
+	"\vWriterRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\tR\x06writer\"\xc4\x06\n" +
 	"\x0eCatalogVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\x04R\adataset\x12\x14\n" +
@@ -4383,7 +4521,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x04R\x05stamp\x12!\n" +
-	"\fstamp_change\x18\x05 \x01(\x04R\vstampChange\"\xfa\x05\n" +
+	"\fstamp_change\x18\x05 \x01(\x04R\vstampChange\"\xae\a\n" +
 	"\rCatalogChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\x04R\adataset\x129\n" +
@@ -4407,11 +4545,18 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"merged_ids\x18\x10 \x03(\x04R\tmergedIds\x12!\n" +
 	"\fshared_count\x18\x11 \x01(\rR\vsharedCount\x12%\n" +
-	"\x0eshared_changes\x18\x12 \x03(\x04R\rsharedChanges\x12\x1c\n" +
+	"\x0eshared_changes\x18\x12 \x03(\x04R\rsharedChanges\x121\n" +
+	"\x06writer\x18\x1e \x01(\v2\x19.chunksched.v1.WriterCallR\x06writer\x12(\n" +
+	"\rfinalized_key\x18\x1f \x01(\x03H\x00R\ffinalizedKey\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"compaction\x18  \x01(\bR\n" +
+	"compaction\x12#\n" +
+	"\rrequested_end\x18! \x01(\x03R\frequestedEnd\x12\x1c\n" +
 	"\twithdrawn\x18\x13 \x01(\bR\twithdrawn\x12\x1f\n" +
 	"\n" +
 	"generation\x18\xbc\x05 \x01(\x04R\n" +
-	"generation\"\x9a\x01\n" +
+	"generationB\x10\n" +
+	"\x0e_finalized_key\"\x9a\x01\n" +
 	"\vEndedChange\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06status\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\"\n" +
@@ -4471,7 +4616,7 @@ func file_chunksched_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(RootSource)(0),                 // 0: chunksched.v1.RootSource
 	(*CatalogRecord)(nil),           // 1: chunksched.v1.CatalogRecord
@@ -4500,50 +4645,53 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*LostHistory)(nil),             // 24: chunksched.v1.LostHistory
 	(*EpochEnd)(nil),                // 25: chunksched.v1.EpochEnd
 	(*CatalogDataset)(nil),          // 26: chunksched.v1.CatalogDataset
-	(*CatalogVersion)(nil),          // 27: chunksched.v1.CatalogVersion
-	(*VersionDetails)(nil),          // 28: chunksched.v1.VersionDetails
-	(*DeletedRange)(nil),            // 29: chunksched.v1.DeletedRange
-	(*CatalogChange)(nil),           // 30: chunksched.v1.CatalogChange
-	(*EndedChange)(nil),             // 31: chunksched.v1.EndedChange
-	(*StampedKeys)(nil),             // 32: chunksched.v1.StampedKeys
-	(*RevertContents)(nil),          // 33: chunksched.v1.RevertContents
-	(*IdempotencyReceipt)(nil),      // 34: chunksched.v1.IdempotencyReceipt
-	(*CallReceipt)(nil),             // 35: chunksched.v1.CallReceipt
-	(*CatalogUpload)(nil),           // 36: chunksched.v1.CatalogUpload
-	(*Roster)(nil),                  // 37: chunksched.v1.Roster
-	(*UpdateRoster)(nil),            // 38: chunksched.v1.UpdateRoster
-	(*Dataset)(nil),                 // 39: chunksched.v1.Dataset
-	(*AcceptSchema)(nil),            // 40: chunksched.v1.AcceptSchema
-	(*Settings)(nil),                // 41: chunksched.v1.Settings
-	(*Invitation)(nil),              // 42: chunksched.v1.Invitation
-	(*ClaimInvitation)(nil),         // 43: chunksched.v1.ClaimInvitation
-	(*RecordUsage)(nil),             // 44: chunksched.v1.RecordUsage
-	(*Conflict)(nil),                // 45: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 46: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 47: chunksched.v1.ObjectState
-	(*UsageAccount)(nil),            // 48: chunksched.v1.UsageAccount
-	(*ServedBatch)(nil),             // 49: chunksched.v1.ServedBatch
-	(*Patch)(nil),                   // 50: chunksched.v1.Patch
-	(*TableSummary)(nil),            // 51: chunksched.v1.TableSummary
-	(*PartClaims)(nil),              // 52: chunksched.v1.PartClaims
-	(ChangePriority)(0),             // 53: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 54: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 55: chunksched.v1.Change
-	(*WorkerContact)(nil),           // 56: chunksched.v1.WorkerContact
+	(*WriterRange)(nil),             // 27: chunksched.v1.WriterRange
+	(*CatalogVersion)(nil),          // 28: chunksched.v1.CatalogVersion
+	(*VersionDetails)(nil),          // 29: chunksched.v1.VersionDetails
+	(*DeletedRange)(nil),            // 30: chunksched.v1.DeletedRange
+	(*CatalogChange)(nil),           // 31: chunksched.v1.CatalogChange
+	(*EndedChange)(nil),             // 32: chunksched.v1.EndedChange
+	(*StampedKeys)(nil),             // 33: chunksched.v1.StampedKeys
+	(*RevertContents)(nil),          // 34: chunksched.v1.RevertContents
+	(*IdempotencyReceipt)(nil),      // 35: chunksched.v1.IdempotencyReceipt
+	(*CallReceipt)(nil),             // 36: chunksched.v1.CallReceipt
+	(*CatalogUpload)(nil),           // 37: chunksched.v1.CatalogUpload
+	(*Roster)(nil),                  // 38: chunksched.v1.Roster
+	(*UpdateRoster)(nil),            // 39: chunksched.v1.UpdateRoster
+	(*Dataset)(nil),                 // 40: chunksched.v1.Dataset
+	(*AcceptSchema)(nil),            // 41: chunksched.v1.AcceptSchema
+	(*Settings)(nil),                // 42: chunksched.v1.Settings
+	(*Invitation)(nil),              // 43: chunksched.v1.Invitation
+	(*ClaimInvitation)(nil),         // 44: chunksched.v1.ClaimInvitation
+	(*RecordUsage)(nil),             // 45: chunksched.v1.RecordUsage
+	(*Conflict)(nil),                // 46: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 47: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 48: chunksched.v1.ObjectState
+	(*UsageAccount)(nil),            // 49: chunksched.v1.UsageAccount
+	(*Writer)(nil),                  // 50: chunksched.v1.Writer
+	(*ServedBatch)(nil),             // 51: chunksched.v1.ServedBatch
+	(*Patch)(nil),                   // 52: chunksched.v1.Patch
+	(*TableSummary)(nil),            // 53: chunksched.v1.TableSummary
+	(*PartClaims)(nil),              // 54: chunksched.v1.PartClaims
+	(ChangePriority)(0),             // 55: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 56: chunksched.v1.KeyRange
+	(*WriterCall)(nil),              // 57: chunksched.v1.WriterCall
+	(*Change)(nil),                  // 58: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 59: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
 	5,  // 1: chunksched.v1.CatalogEffect.initialize:type_name -> chunksched.v1.Initialize
-	39, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
-	39, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
+	40, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
+	40, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
 	7,  // 4: chunksched.v1.CatalogEffect.delete_dataset:type_name -> chunksched.v1.DeleteDataset
 	12, // 5: chunksched.v1.CatalogEffect.submit_change:type_name -> chunksched.v1.SubmitChange
 	9,  // 6: chunksched.v1.CatalogEffect.cancel_change:type_name -> chunksched.v1.CancelChange
 	13, // 7: chunksched.v1.CatalogEffect.fail_change:type_name -> chunksched.v1.FailChange
 	14, // 8: chunksched.v1.CatalogEffect.set_root:type_name -> chunksched.v1.SetRoot
-	40, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
+	41, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
 	15, // 10: chunksched.v1.CatalogEffect.set_object_state:type_name -> chunksched.v1.SetObjectState
-	41, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
+	42, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
 	11, // 12: chunksched.v1.CatalogEffect.revoke_node:type_name -> chunksched.v1.RevokeNode
 	10, // 13: chunksched.v1.CatalogEffect.set_draining:type_name -> chunksched.v1.SetDraining
 	16, // 14: chunksched.v1.CatalogEffect.add_upload:type_name -> chunksched.v1.AddUpload
@@ -4551,66 +4699,69 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	6,  // 16: chunksched.v1.CatalogEffect.forget_uploads:type_name -> chunksched.v1.NameList
 	4,  // 17: chunksched.v1.CatalogEffect.record_outcome:type_name -> chunksched.v1.CallOutcome
 	17, // 18: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
-	38, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
+	39, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
 	18, // 20: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
-	42, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
-	43, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
-	44, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
+	43, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
+	44, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
+	45, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
 	19, // 24: chunksched.v1.CatalogEffect.record_commit_ages:type_name -> chunksched.v1.CommitAges
 	6,  // 25: chunksched.v1.CatalogEffect.set_extended_lease_names:type_name -> chunksched.v1.NameList
 	3,  // 26: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	45, // 27: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	41, // 28: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	30, // 29: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
-	27, // 30: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	46, // 31: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	34, // 32: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	46, // 33: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	47, // 34: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	46, // 27: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	42, // 28: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	31, // 29: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	28, // 30: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
+	47, // 31: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	35, // 32: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	47, // 33: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	48, // 34: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
 	21, // 35: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
 	26, // 36: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
-	27, // 37: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	29, // 38: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	30, // 39: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	34, // 40: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	35, // 41: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	36, // 42: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	42, // 43: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
-	48, // 44: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
-	41, // 45: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	37, // 46: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
-	17, // 47: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
-	24, // 48: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	25, // 49: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
-	19, // 50: chunksched.v1.CatalogHeader.commit_ages:type_name -> chunksched.v1.CommitAges
-	49, // 51: chunksched.v1.CatalogHeader.served_batches:type_name -> chunksched.v1.ServedBatch
-	22, // 52: chunksched.v1.CatalogHeader.history:type_name -> chunksched.v1.CatalogHistory
-	23, // 53: chunksched.v1.CatalogHistory.seals:type_name -> chunksched.v1.CatalogSeal
-	39, // 54: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	46, // 55: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 56: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	50, // 57: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	47, // 58: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	28, // 59: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
-	51, // 60: chunksched.v1.CatalogVersion.tables:type_name -> chunksched.v1.TableSummary
-	27, // 61: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
-	52, // 62: chunksched.v1.VersionDetails.part_claims:type_name -> chunksched.v1.PartClaims
-	53, // 63: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	54, // 64: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	54, // 65: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	55, // 66: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	54, // 67: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
-	54, // 68: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	27, // 69: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 70: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 71: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	56, // 72: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	56, // 73: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	28, // 37: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
+	30, // 38: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	31, // 39: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	35, // 40: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	36, // 41: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	37, // 42: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	43, // 43: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
+	49, // 44: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
+	50, // 45: chunksched.v1.CatalogCheckpointRecord.writer:type_name -> chunksched.v1.Writer
+	42, // 46: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	38, // 47: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	17, // 48: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
+	24, // 49: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
+	25, // 50: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
+	19, // 51: chunksched.v1.CatalogHeader.commit_ages:type_name -> chunksched.v1.CommitAges
+	51, // 52: chunksched.v1.CatalogHeader.served_batches:type_name -> chunksched.v1.ServedBatch
+	22, // 53: chunksched.v1.CatalogHeader.history:type_name -> chunksched.v1.CatalogHistory
+	23, // 54: chunksched.v1.CatalogHistory.seals:type_name -> chunksched.v1.CatalogSeal
+	40, // 55: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	27, // 56: chunksched.v1.CatalogDataset.writer_ranges:type_name -> chunksched.v1.WriterRange
+	47, // 57: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 58: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	52, // 59: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	48, // 60: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	29, // 61: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
+	53, // 62: chunksched.v1.CatalogVersion.tables:type_name -> chunksched.v1.TableSummary
+	28, // 63: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
+	54, // 64: chunksched.v1.VersionDetails.part_claims:type_name -> chunksched.v1.PartClaims
+	55, // 65: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	56, // 66: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	56, // 67: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	57, // 68: chunksched.v1.CatalogChange.writer:type_name -> chunksched.v1.WriterCall
+	58, // 69: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	56, // 70: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
+	56, // 71: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	28, // 72: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 73: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 74: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	59, // 75: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	59, // 76: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -4680,15 +4831,17 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogCheckpointRecord_FrozenHashes)(nil),
 		(*CatalogCheckpointRecord_Invitation)(nil),
 		(*CatalogCheckpointRecord_UsageAccount)(nil),
+		(*CatalogCheckpointRecord_Writer)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[25].OneofWrappers = []any{}
+	file_chunksched_v1_catalog_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_catalog_proto_rawDesc), len(file_chunksched_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

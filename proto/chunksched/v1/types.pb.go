@@ -2195,7 +2195,7 @@ type Writer struct {
 	Dataset      string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	Name         string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	NextSequence uint64                 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	// Where its next append starts: the end of its chunks, including the pending ones. Not set if it has none.
+	// Where its next append starts: the end of the dataset's chunks once its pending changes are visible, if it has any.
 	NextKey *int64 `protobuf:"varint,4,opt,name=next_key,json=nextKey,proto3,oneof" json:"next_key,omitempty"`
 	// The value for the next call's previous_fingerprint.
 	Fingerprint uint64 `protobuf:"fixed64,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
