@@ -135,3 +135,18 @@ func TestMostReadChunkIsRepairedFirst(t *testing.T) {
 	h.runCycles(1)
 	assert.Equal(t, []pb.Reason{pb.Reason_REASON_REPAIR}, listDownloadReasons(version))
 }
+
+func TestLastCopyDoesNotWaitForTheSweepOfItsWorkers(t *testing.T) {
+	const chunkCount = 13_000
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	workers := h.addCurrentWorkers(12, "", 2*chunkCount*chunkSize, chunkSize)
+	h.importChunks(chunkCount, workers[:3])
+	version := h.AddVisible(-10, 0, chunkSize, workers[0], workers[3], workers[4])
+	h.runUntil(20, h.planner.IsIdle)
+	// The first worker's sweep ends with version, and the second's follows it.
+	h.SetLiveness(workers[0], placement.Suspect)
+	h.SetLiveness(workers[3], placement.Suspect)
+	h.runCycles(1)
+	assert.Equal(t, []pb.Reason{pb.Reason_REASON_LAST_COPY}, listDownloadReasons(version))
+}

@@ -87,5 +87,5 @@ func (q *demandQueues) getRepairBytes() float64 {
 
 // getUnreviewedBytes estimates the size of the lost copies that are not yet queued.
 func (t *taskTable) getUnreviewedBytes() float64 {
-	return float64(len(t.sweep.lost)) * t.fleet.Model.MeanSize
+	return float64(t.sweep.lost.getLength()) * t.fleet.Model.MeanSize
 }

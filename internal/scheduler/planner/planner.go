@@ -120,7 +120,7 @@ func (p *Planner) scanUnsettledVersions() {
 
 func (p *Planner) trackVersion(version placement.Version) {
 	p.tasks.sweep.addVersions(version)
-	p.tasks.sweep.uncounted = append(p.tasks.sweep.uncounted, version)
+	p.tasks.sweep.uncounted.versions = append(p.tasks.sweep.uncounted.versions, version)
 	p.hotReplicas.track(version, p.Now)
 	for replica := range version.Replicas() {
 		if replica.State() == placement.Assigned {
@@ -268,7 +268,7 @@ func (p *Planner) IsIdle() bool {
 
 // IsCounting reports whether CountEndangered lacks the versions of an earlier leader, or of a worker whose condition
 // has changed.
-func (p *Planner) IsCounting() bool { return len(p.tasks.sweep.uncounted) > 0 }
+func (p *Planner) IsCounting() bool { return p.tasks.sweep.uncounted.getLength() > 0 }
 
 // Step is the input and the output of one cycle.
 type Step = planning.Step

@@ -20,7 +20,7 @@ func TestLongSweepQueuesEachWorkerOnceAndOmitsNoVersion(t *testing.T) {
 		queue.addVersions(slices.Repeat([]placement.Version{f.Version(1)}, longSweepLength)...)
 		queue.addWorker(workers[0])
 		queue.addWorker(workers[0])
-		require.Len(t, queue.other, longSweepLength)
+		require.Len(t, queue.other.versions, longSweepLength)
 		require.Equal(t, longSweepLength+2, queue.getLength())
 		for range longSweepLength + 1 {
 			queue.popVersion()
