@@ -5,8 +5,7 @@ The README's known issues have the rest. Those marked "none yet" still need a te
 ## Smaller findings
 
 - `TestSmallScenarioKeepsEveryPromise` failed once at a load of 200 to 300 on 32 cores. Joins yielded without limit, which is fixed. The schedulers also barely committed for 15 s, for an unknown reason.
-- With an index, `chunk put` refuses a table with a column that filters cannot read. An index on a Parquet field after the 1,024th goes unused, and only `query --explain` says so.
-- A body of 9 MiB for `POST /rows` gave Python's urllib a connection reset instead of the status 413.
+- With an index, `chunk put` refuses a table with a column that filters cannot read.
 - A row that is too long for the cache ends the sharing of its fetch: 30 readers took 31 s with a cache of 8 MiB.
 - Submitting the visible bytes again as `content`, with a fresh base, creates a needless version.
 - A provider's loss in `scenarios/target.yaml` leaves 5.6 million chunks below their floor when the scenario ends, so its repair times are cut off.

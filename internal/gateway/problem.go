@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
@@ -192,10 +193,11 @@ func (p *problem) write(writer http.ResponseWriter) {
 		header.Set("Retry-After", "1")
 	}
 	setWriteDeadline(writer, time.Now().Add(shortResponseTimeout))
-	writer.WriteHeader(p.Status)
 	document := overloadDocument
 	if p != overloadProblem {
 		document = p.encode()
+		header.Set("Content-Length", strconv.Itoa(len(document)))
 	}
+	writer.WriteHeader(p.Status)
 	_, _ = writer.Write(document) // It fails only if the client has gone.
 }

@@ -162,7 +162,11 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 			})
 		}
 		if !current.headerSent && failure.Code != codeClientClosed {
-			failure.write(writer)
+			if failure.Code == codeBodyTooLarge {
+				refuseLargeBody(writer, request, failure)
+			} else {
+				failure.write(writer)
+			}
 			return
 		}
 		// The body ends without its last chunk or its full Content-Length, or the
