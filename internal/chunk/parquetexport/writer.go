@@ -69,7 +69,7 @@ func NewWriter(output io.Writer, schema *arrow.Schema) (*Writer, error) {
 	for index, leaf := range root.leaves {
 		leaf.columnIndex = index
 	}
-	file := parquet.NewWriter(output, parquet.NewSchema("schema", root), parquet.Compression(&parquet.Zstd))
+	file := parquet.NewWriter(output, parquet.NewSchema("schema", parquet.Required(root)), parquet.Compression(&parquet.Zstd))
 	return &Writer{file: file, fields: root.children}, nil
 }
 
