@@ -105,10 +105,8 @@ type blockSource struct {
 func (s *blockSource) OpenStream(ctx context.Context, from, to int64, isShared bool) (blockcache.Stream, error) {
 	target := s.target
 	target.from, target.to, target.isShared = from, to, isShared
-	if isShared && s.query.router.sharing.canUseOwner(target.estimateSize(s.chunk)) {
-		if stream, err := s.query.openHotBlock(ctx, s.chunk, target); !errors.Is(err, errOwnerFailed) {
-			return stream, err
-		}
+	if isShared {
+		return s.query.openSpread(ctx, s.chunk, target)
 	}
 	return s.query.openReader(ctx, s.chunk, target)
 }

@@ -27,3 +27,6 @@ func (r *Router) PauseUpdates() (resume func()) {
 	r.mutex.Lock()
 	return r.mutex.Unlock
 }
+
+// GetReadAheadBytes returns the memory that all routers have reserved for windows and segments.
+func GetReadAheadBytes() int64 { return readAheadBytes.Load() }

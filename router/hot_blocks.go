@@ -32,10 +32,7 @@ const (
 // The values of the label of metrics.ownerFetches.
 const ownerSucceeded, ownerFailed, ownerForged = "succeeded", "failed", "forged"
 
-var (
-	errRedirected  = errors.New("a worker has redirected the read to the block's owner")
-	errOwnerFailed = errors.New("the block's owner has not delivered it")
-)
+var errRedirected = errors.New("a worker has redirected the read to the block's owner")
 
 // blockSharing has the zero value in a router that shares no blocks.
 type blockSharing struct {
@@ -101,13 +98,16 @@ func getWholeRange(chunk *Chunk, target readTarget) blockcache.Range {
 	return blockcache.Range{To: chunk.Size}
 }
 
-// openHotBlock opens the block at its owner if it is hot, and else at a worker. After errOwnerFailed, the caller
-// reads from the workers.
-func (q *Query) openHotBlock(ctx context.Context, chunk *Chunk, target readTarget) (blockcache.Stream, error) {
+// openBlock opens a part of a fetch, at its owner if it is hot and that succeeds, and else at a worker.
+func (q *Query) openBlock(ctx context.Context, chunk *Chunk, target readTarget) (blockcache.Stream, error) {
 	r := q.router
+	if target.preferredWorkerID != 0 || !r.sharing.canUseOwner(target.estimateSize(chunk)) {
+		return q.openReader(ctx, chunk, target)
+	}
 	if !r.sharing.isHot(chunk, r.getTime()) {
-		target.mayRedirect = true
-		if stream, err := q.openReader(ctx, chunk, target); !errors.Is(err, errRedirected) {
+		redirectable := target
+		redirectable.mayRedirect = true
+		if stream, err := q.openReader(ctx, chunk, redirectable); !errors.Is(err, errRedirected) {
 			return stream, err
 		}
 		r.sharing.redirects.Add(chunk.Version, r.getTime()+hotDuration)
@@ -137,7 +137,7 @@ func (q *Query) openHotBlock(ctx context.Context, chunk *Chunk, target readTarge
 	default:
 		r.metrics.ownerFetches.WithLabelValues(ownerFailed).Inc()
 	}
-	return nil, errOwnerFailed
+	return q.openReader(ctx, chunk, target)
 }
 
 // ownerStream implements blockcache.Stream.

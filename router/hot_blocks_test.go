@@ -25,9 +25,13 @@ import (
 // withoutTimeouts keeps hedges and an owner's timeouts from adding reads on a busy machine.
 var withoutTimeouts = map[string]string{"heartbeat_interval": "1m", "repair_delay": "10m"}
 
-// startSite returns routers that all have version 1, which is not new to them, and their entries as owners.
-func startSite(t *testing.T, overrides map[string]string, count int) (routers []*testRouter, owners []*pb.Relay) {
+func startSite(t *testing.T, overrides map[string]string, count int) ([]*testRouter, []*pb.Relay) {
 	t.Parallel()
+	return connectSite(t, overrides, count)
+}
+
+// connectSite returns routers that all have version 1, which is not new to them, and their entries as owners.
+func connectSite(t *testing.T, overrides map[string]string, count int) (routers []*testRouter, owners []*pb.Relay) {
 	cluster := fakecluster.New(t, overrides)
 	cluster.PutChunks(0, 5000)
 	for range count {

@@ -31,6 +31,8 @@ type readTarget struct {
 	countWholeRead func()
 	// isShared means that the cache reads the stream, for any number of queries.
 	isShared bool
+	// preferredWorkerID is that of gatewaycore.ReadRequest.
+	preferredWorkerID uint32
 	// mayRedirect lets a worker end the read with errRedirected before its first answer.
 	mayRedirect bool
 	// recording, if not nil, receives the answer as its worker sends it.

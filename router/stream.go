@@ -47,6 +47,10 @@ func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget)
 	s := &replicaStream{query: q, chunk: chunk, target: target, ctx: ctx}
 	request := q.newReadRequest(s.chunk)
 	request.IsAnswerStarted, request.Size = &q.isAnswerStarted, target.estimateSize(chunk)
+	if request.PreferredWorkerID = target.preferredWorkerID; target.mayRedirect {
+		// Gateways then draw the same holder for one block, and each holder that they ask sends a copy.
+		request.Seed = uint64(target.from)
+	}
 	request.IsUnconfirmed = target.recording != nil && target.recording.isUnconfirmed
 	if s.target.kind == kindEngine {
 		request.Engine, request.Operator, request.IsEligible = true, s.target.operator, s.target.isEligible

@@ -11,6 +11,9 @@ import (
 // connected replica includes its handshake.
 const unconnectedWeight = 1e-9
 
+// preferredWeight outweighs every other weight.
+const preferredWeight = 1e30
+
 type candidateState uint8
 
 const (
@@ -167,6 +170,9 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 			weight = r.selector.weighFinishTime(entry.worker.ID, r.request.Size, now)
 		}
 		entry.tier, weight = entryTier, weight*r.weighPath(entry)
+		if r.attemptCount == 0 && entry.worker.ID == r.request.PreferredWorkerID && entry.worker.ID != 0 {
+			weight = preferredWeight
+		}
 		if chosen == nil || entryTier < chosenTier {
 			chosen, chosenTier, totalWeight = entry, entryTier, weight
 		} else if entryTier == chosenTier {

@@ -21,17 +21,25 @@ const (
 
 // weighFinishTime replaces the weight of rateWorker. A replica that takes twice as long gets a sixteenth of the reads.
 func (s *Selector) weighFinishTime(workerID uint32, size int64, now time.Duration) float64 {
+	latency, throughput, pendingCount := s.predictTransfer(workerID, now)
+	seconds := (finishTimeMargin + latency).Seconds() + float64(size)/throughput
+	cost := float64(pendingCount+1) * seconds * seconds
+	return 1 / (cost * cost)
+}
+
+// predictTransfer returns the worker's time to the first byte, and its bytes per second.
+func (s *Selector) predictTransfer(
+	workerID uint32, now time.Duration,
+) (latency time.Duration, throughput float64, pendingCount int32) {
 	s.mutex.Lock()
 	health := s.workers[workerID]
 	s.mutex.Unlock()
-	latency, throughput := time.Duration(s.latencies.baseline.Load()), health.getThroughput(now)
+	latency = time.Duration(s.latencies.baseline.Load())
 	if s.hasRecentSample(health, now) {
 		latency = health.latency
 	}
-	throughput = cmp.Or(throughput, max(s.throughput.getMean(), minUnmeasuredThroughput))
-	seconds := (finishTimeMargin + latency).Seconds() + float64(size)/throughput
-	cost := float64(health.pendingCount+1) * seconds * seconds
-	return 1 / (cost * cost)
+	throughput = cmp.Or(health.getThroughput(now), max(s.throughput.getMean(), minUnmeasuredThroughput))
+	return latency, throughput, health.pendingCount
 }
 
 // getThroughput returns zero without a recent measurement.

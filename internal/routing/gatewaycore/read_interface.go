@@ -81,6 +81,8 @@ type ReadRequest struct {
 	Deadline time.Duration
 	// Size is the expected size of the answer, or zero.
 	Size int64
+	// PreferredWorkerID, if not zero, gets the first attempt unless another replica is in a lower tier.
+	PreferredWorkerID uint32
 	// Seed determines the random choices.
 	Seed uint64
 	// Engine marks a request whose duration says nothing about the worker. It is
