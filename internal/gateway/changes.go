@@ -1,21 +1,42 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/router"
 )
 
 // changeFeed tells a downstream cache which keys to invalidate.
 type changeFeed struct {
-	Snapshot   uint64     `json:"snapshot"`
-	Since      uint64     `json:"since"`
-	Ranges     []keyRange `json:"ranges"`
-	NextCursor string     `json:"next_cursor"`
+	Snapshot   uint64         `json:"snapshot"`
+	Since      uint64         `json:"since"`
+	Ranges     []changedRange `json:"ranges"`
+	NextCursor string         `json:"next_cursor"`
+}
+
+type changedRange struct {
+	keyRange
+	// RowsUnchanged means that only compactions have replaced its chunks.
+	RowsUnchanged bool `json:"rows_unchanged,omitempty"`
+}
+
+func listFeedRanges(pinned *router.Snapshot, dataset *router.Dataset, since uint64) []changedRange {
+	changedRows, ranges := pinned.ListChangedRows(dataset, since), []changedRange{}
+	for _, keys := range changedRows {
+		ranges = append(ranges, changedRange{keys, false})
+	}
+	for _, keys := range snapshot.SubtractRanges(dataset.ListChangedRanges(since), changedRows) {
+		ranges = append(ranges, changedRange{keys, true})
+	}
+	slices.SortFunc(ranges, func(a, b changedRange) int { return cmp.Compare(a.Start, b.Start) })
+	return ranges
 }
 
 // feedCursor names a snapshot in one history. A number alone does not: a rebuilt cluster
@@ -120,7 +141,8 @@ func (e *exchange) buildFeed(dataset *router.Dataset, since feedCursor) (changeF
 		return changeFeed{}, newHistoryProblem("the cursor does not describe dataset %q in snapshot %d of this cluster", dataset.Name, since.snapshot)
 	}
 	next := feedCursor{e.server.router.ClusterID(), pinned.Number(), formatFingerprint(dataset, pinned.Number())}
-	return changeFeed{Snapshot: pinned.Number(), Since: since.snapshot, Ranges: dataset.ListChangedRanges(since.snapshot), NextCursor: next.encode()}, nil
+	ranges := listFeedRanges(pinned, dataset, since.snapshot)
+	return changeFeed{Snapshot: pinned.Number(), Since: since.snapshot, Ranges: ranges, NextCursor: next.encode()}, nil
 }
 
 // parseFeedStart sets only the snapshot for the parameter since.

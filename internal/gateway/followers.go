@@ -58,7 +58,7 @@ func newFollowers(chunkRouter *router.Router, maxCount int) *followers {
 
 // joinWatch takes a snapshot that the router has had. The watch may have started after that
 // one, so the caller must look for changes itself once it has joined.
-func (f *followers) joinWatch(name string, number uint64) *datasetWatch {
+func (f *followers) joinWatch(name string, pinned *router.Snapshot) *datasetWatch {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	watch := f.watches[name]
@@ -66,7 +66,7 @@ func (f *followers) joinWatch(name string, number uint64) *datasetWatch {
 		watch = &datasetWatch{}
 		watch.ended, watch.end = context.WithCancel(f.drained)
 		f.watches[name] = watch
-		go f.runWatch(watch, name, number, f.router.CheckReady() == nil)
+		go f.runWatch(watch, name, pinned, f.router.CheckReady() == nil)
 	}
 	watch.followerCount++
 	return watch
@@ -84,11 +84,11 @@ func (f *followers) leaveWatch(name string, watch *datasetWatch) {
 	}
 }
 
-func (f *followers) runWatch(watch *datasetWatch, name string, number uint64, wasReady bool) {
+func (f *followers) runWatch(watch *datasetWatch, name string, previous *router.Snapshot, wasReady bool) {
 	defer watch.end()
 	for watch.ended.Err() == nil {
 		ctx, cancel := context.WithTimeout(watch.ended, staleCheckInterval)
-		newest, err := f.router.WaitForSnapshot(ctx, number+1)
+		newest, err := f.router.WaitForSnapshot(ctx, previous.Number()+1)
 		cancel()
 		isReady := f.router.CheckReady() == nil
 		if wasReady && !isReady {
@@ -97,12 +97,25 @@ func (f *followers) runWatch(watch *datasetWatch, name string, number uint64, wa
 		if wasReady = isReady; err != nil {
 			continue
 		}
-		if dataset := newest.Dataset(name); dataset == nil || dataset.Deleted || !newest.HasHistory(number) || len(dataset.ListChangedRanges(number)) > 0 {
+		if hasDatasetChanged(name, previous, newest) {
 			return
 		}
-		number = newest.Number()
+		previous = newest
 	}
 }
+
+// hasDatasetChanged may also report a change that has not happened. former must have the dataset.
+func hasDatasetChanged(name string, former, newest *router.Snapshot) bool {
+	dataset, formerDataset := newest.Dataset(name), former.Dataset(name)
+	if dataset == formerDataset && newest.HasHistory(former.Number()) {
+		return false
+	}
+	return dataset == nil || dataset.Deleted || dataset.CreatedAt != formerDataset.CreatedAt ||
+		!newest.HasHistory(former.Number()) || !isSameKey(dataset.FinalizedKey, formerDataset.FinalizedKey) ||
+		len(dataset.ListChangedRanges(former.Number())) > 0
+}
+
+func isSameKey(a, b *int64) bool { return a == b || a != nil && b != nil && *a == *b }
 
 func (e *exchange) parseWait() (time.Duration, error) {
 	if !e.parameters.Has(waitParameter) {
@@ -115,6 +128,26 @@ func (e *exchange) parseWait() (time.Duration, error) {
 	return min(wait, maxHoldTime), nil
 }
 
+// enterFollowers exchanges the request's query slot for that of a follower.
+func (e *exchange) enterFollowers() (leave func(), _ error) {
+	all := e.server.followers
+	e.slot.RecordProgress()
+	e.releaseAdmission()
+	if !all.slots.Acquire(e.client) {
+		return nil, newProblem(codeTooManyQueries,
+			"this client has its share of the gateway's limit of %d waiting requests", e.server.shares.followerCount)
+	}
+	if err := e.moveRequestMemory(e.server.shares.followers); err != nil {
+		all.slots.Release(e.client)
+		return nil, err
+	}
+	all.count.Add(1)
+	return func() {
+		all.count.Add(-1)
+		all.slots.Release(e.client)
+	}, nil
+}
+
 // awaitChanges follows an empty feed. It returns a feed with a change, or the newest one after wait, at the shutdown, or
 // when the gateway turns stale.
 // The request gives up its query slot, and its answer needs none: a queue would refuse most followers of one change.
@@ -124,22 +157,16 @@ func (e *exchange) awaitChanges(since feedCursor, wait time.Duration) (encodedFe
 		// After an empty answer, the client would poll this gateway again at once.
 		return encodedFeed{}, newProblem(codeNotReady, "%v, so it does not wait for a change: try another gateway", errShuttingDown)
 	}
-	e.slot.RecordProgress()
-	e.releaseAdmission()
-	if !all.slots.Acquire(e.client) {
-		return encodedFeed{}, newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d waiting requests", e.server.shares.followerCount)
-	}
-	defer all.slots.Release(e.client)
-	if err := e.moveRequestMemory(e.server.shares.followers); err != nil {
+	leave, err := e.enterFollowers()
+	if err != nil {
 		return encodedFeed{}, err
 	}
-	all.count.Add(1)
-	defer all.count.Add(-1)
+	defer leave()
 	ctx, cancel := context.WithTimeout(e.request.Context(), wait)
 	defer cancel()
 	for {
 		wasStale := e.query.IsStale()
-		watch := all.joinWatch(name, e.query.Snapshot().Number())
+		watch := all.joinWatch(name, e.query.Snapshot())
 		feed, err := e.buildNewestFeed(watch, since)
 		hasTurnedStale := func() bool { return !wasStale && e.query.IsStale() }
 		if err == nil && !feed.hasChanges && !hasTurnedStale() {
