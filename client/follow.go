@@ -32,6 +32,8 @@ type Feed struct {
 	Snapshot   uint64
 	Ranges     []struct{ Start, End int64 }
 	NextCursor string `json:"next_cursor"`
+	// ChangedRows is Ranges without those in which only compactions have replaced chunks.
+	ChangedRows []KeyRange `json:"-"`
 }
 
 // ReadFeed asks the gateways for changes. A *QueryError with the code history_expired means that any key may have changed.
@@ -45,8 +47,23 @@ func (c *Client) ReadFeed(ctx context.Context, query FeedQuery) (feed Feed, err 
 		// A gateway with --serve-stale would otherwise wait before it gives an answer that this client rejects.
 		request.parameters.Set("allow_stale", "false")
 	}
-	err = c.readMetadata(ctx, query.Dataset, request, &feed)
-	return feed, err
+	document := struct {
+		*Feed
+		Ranges []struct {
+			KeyRange
+			RowsUnchanged bool `json:"rows_unchanged"`
+		}
+	}{Feed: &feed}
+	if err := c.readMetadata(ctx, query.Dataset, request, &document); err != nil {
+		return feed, err
+	}
+	feed.Ranges = make([]struct{ Start, End int64 }, len(document.Ranges))
+	for index, keys := range document.Ranges {
+		if feed.Ranges[index] = struct{ Start, End int64 }(keys.KeyRange); !keys.RowsUnchanged {
+			feed.ChangedRows = append(feed.ChangedRows, keys.KeyRange)
+		}
+	}
+	return feed, nil
 }
 
 // Head describes a dataset in one snapshot.
@@ -55,6 +72,8 @@ type Head struct {
 	KeyField string `json:"key_field"`
 	// Start and End bound the keys of the chunks. They are nil if there is none.
 	Start, End *int64
+	// FinalizedKey is the key below which no reorganization is expected, or nil.
+	FinalizedKey *int64 `json:"finalized_key"`
 	// Schema is that of the last chunk.
 	Schema
 }

@@ -181,13 +181,18 @@ func (s *followedStream) pinNewestSnapshot() error {
 	if s.query, s.wasStale = query, query.IsStale(); !s.headerSent {
 		s.setQuery(query)
 	}
-	now := time.Now()
-	s.pinExpiry = now.Add(min(query.Deadline().Sub(now)/2, maxPinDuration))
+	s.pinExpiry = getPinExpiry(query)
 	dataset, err := s.findDataset()
 	if err == nil && dataset.CreatedAt != s.cursor.createdAt {
 		return newLostCursorProblem("dataset %q was created again in snapshot %d", s.dataset, dataset.CreatedAt)
 	}
 	return err
+}
+
+// getPinExpiry leaves half of the query's time to its last segment.
+func getPinExpiry(query *router.Query) time.Time {
+	now := time.Now()
+	return now.Add(min(query.Deadline().Sub(now)/2, maxPinDuration))
 }
 
 func (s *followedStream) sendBatches() error {

@@ -33,7 +33,7 @@ const (
 
 var errScanSuperseded = newProblem(codeChunkUnavailable, "no replica serves a chunk that has been replaced")
 
-var errScanIdle = errors.New("no follower has requested the segment")
+var errScanEnded = errors.New("the scan starts no further segment")
 
 // selection is the rows that a group of followers has requested.
 type selection struct {
@@ -85,7 +85,7 @@ func (s *selection) acquireSegment(query *router.Query, client httpserver.Client
 	found := s.segments[key]
 	if found == nil {
 		found = s.addSegment(key, listScopes(s.hub.server.shares.followers, client))
-		go (&segmentScan{selection: s, client: client, current: found}).run(query)
+		go (&segmentScan{selection: s, client: client, current: found, expiry: getPinExpiry(query)}).run(query)
 	}
 	if found.referenceCount++; !found.isRequested {
 		found.isRequested = true
@@ -126,26 +126,27 @@ type segmentScan struct {
 	// current is the incomplete segment, or nil.
 	current    *segment
 	outputSize int
+	// endKey is the end of the scanned keys.
+	endKey int64
+	// expiry is the time from which the scan starts no further segment.
+	expiry time.Time
 }
 
 func (s *segmentScan) run(query *router.Query) {
 	s.hub.server.metrics.followScans.Inc()
-	var nextKey int64
-	err := query.RunWithRestart(s.ctx, func(attempt *router.Query) (err error) {
+	err := query.RunWithRestart(s.ctx, func(attempt *router.Query) error {
 		if attempt.Snapshot() != query.Snapshot() {
 			return errScanSuperseded
 		}
-		nextKey, err = s.scanRows(attempt)
-		return err
+		return s.scanRows(attempt)
 	})
 	if last := s.current; last != nil {
-		last.nextKey, last.err = nextKey, err
+		last.nextKey, last.err = s.endKey, err
 		s.completeSegment(last)
 	}
 }
 
-// scanRows returns the key below which it has passed all rows to appendRows.
-func (s *segmentScan) scanRows(query *router.Query) (nextKey int64, _ error) {
+func (s *segmentScan) scanRows(query *router.Query) error {
 	// The scan can outlive the request that has started it.
 	q := &rowsQuery{exchange: &exchange{server: s.hub.server, client: s.client, query: query, parameters: url.Values{}}}
 	if s.table != nil {
@@ -156,7 +157,7 @@ func (s *segmentScan) scanRows(query *router.Query) (nextKey int64, _ error) {
 	for chunk := range q.listChunks(dataset, keys) {
 		err := q.checkScanFormat(chunk)
 		if err != nil && chunkCount == 0 {
-			return 0, err
+			return err
 		}
 		if err != nil || chunkCount == maxScannedChunkCount {
 			keys.End = chunk.Start
@@ -170,7 +171,8 @@ func (s *segmentScan) scanRows(query *router.Query) (nextKey int64, _ error) {
 	request, _ := q.newScanRequest(dataset, keys, s.filter, chunkCount)
 	request.Write, request.ReportProgress = s.appendRows, s.startNextSegment
 	request.ProgressInterval, request.ProgressSize = segmentInterval, segmentSize
-	return keys.End, scan.Run(s.ctx, request)
+	s.endKey = keys.End
+	return scan.Run(s.ctx, request)
 }
 
 // appendRows implements scan.Request.Write.
@@ -197,7 +199,7 @@ func (s *segmentScan) appendRows(rows []byte, isLast bool) error {
 func (s *segmentScan) startNextSegment(nextKey int64) error {
 	finished := s.current
 	rest := segmentKey{finished.key.fingerprint, keyRange{Start: nextKey, End: finished.key.keys.End}}
-	if rest.keys.Start >= rest.keys.End {
+	if nextKey >= s.endKey {
 		return nil
 	}
 	finished.nextKey, s.current = nextKey, nil
@@ -205,15 +207,15 @@ func (s *segmentScan) startNextSegment(nextKey int64) error {
 	case <-finished.requested:
 	case <-time.After(idleScanTimeout):
 		s.completeSegment(finished)
-		return errScanIdle
+		return errScanEnded
 	case <-s.ctx.Done():
 	}
 	// The next segment must exist before a follower can ask for it.
 	defer s.completeSegment(finished)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.segments[rest] != nil {
-		return errScanIdle
+	if s.segments[rest] != nil || time.Now().After(s.expiry) {
+		return errScanEnded
 	}
 	s.current = s.addSegment(rest, finished.scopes)
 	return nil
