@@ -141,6 +141,7 @@ func encodeChunk(chunk *snapshot.Chunk, replacedAt uint64) *pb.RoutingChunk {
 	return &pb.RoutingChunk{
 		Version: chunk.Version, Dataset: Dataset, Start: chunk.Start, End: chunk.End, Size: chunk.Size,
 		Replicas: chunk.Replicas, VisibleFrom: chunk.VisibleFrom, ReplacedAt: replacedAt, Sha256: chunk.SHA256[:], Root: chunk.Root[:], Format: chunk.Format,
+		RowsChangedAt: chunk.RowsChangedAt(),
 	}
 }
 

@@ -1,0 +1,347 @@
+package gateway_test
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/gateway"
+	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const followPath = datasetPath + "/rows?follow=true&"
+
+// wireBatch is a batch of a followed stream, or the problem that ends it.
+type wireBatch struct {
+	Status       int
+	Code         string
+	Snapshot     uint64
+	NextKey      int64  `json:"next_key"`
+	FinalizedKey *int64 `json:"finalized_key"`
+	GapEnd       *int64 `json:"gap_end"`
+	Cursor       string
+	voided       [][2]int64
+	rows         []byte
+}
+
+type wireStream struct {
+	t              testing.TB
+	lines          *bufio.Reader
+	keepAliveCount int
+}
+
+// follow sends a POST if body is not empty. headers has names and values in turn.
+func (g *testGateway) follow(parameters, body string, headers ...string) *wireStream {
+	g.t.Helper()
+	method := http.MethodGet
+	if body != "" {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequest(method, g.url+followPath+parameters, strings.NewReader(body))
+	require.NoError(g.t, err)
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Set(headers[index], headers[index+1])
+	}
+	response, err := (&http.Client{Transport: g.client.Transport, Timeout: 4 * waitTimeout}).Do(request)
+	require.NoError(g.t, err)
+	g.t.Cleanup(func() { response.Body.Close() })
+	if response.StatusCode != http.StatusOK {
+		document, _ := io.ReadAll(response.Body)
+		require.FailNow(g.t, "the stream is refused", "%s", document)
+	}
+	return &wireStream{t: g.t, lines: bufio.NewReader(response.Body)}
+}
+
+func (s *wireStream) readBatch() (batch wireBatch) {
+	s.t.Helper()
+	for {
+		line, err := s.lines.ReadBytes('\n')
+		require.NoError(s.t, err)
+		if line[0] != 0x1e {
+			batch.rows = append(batch.rows, line...)
+			continue
+		}
+		var void struct{ From, To int64 }
+		require.NoError(s.t, json.Unmarshal(line[1:], &batch))
+		require.NoError(s.t, json.Unmarshal(line[1:], &void))
+		switch batch.Status {
+		case http.StatusProcessing:
+			s.keepAliveCount++
+		case http.StatusResetContent:
+			require.Empty(s.t, batch.rows, "rows before a void")
+			batch.voided = append(batch.voided, [2]int64{void.From, void.To})
+		default:
+			return batch
+		}
+	}
+}
+
+// requireBatch reads the batch of the snapshot number.
+func (s *wireStream) requireBatch(number uint64, nextKey int64, rows []byte, voided ...[2]int64) wireBatch {
+	s.t.Helper()
+	batch := s.readBatch()
+	require.Equal(s.t, http.StatusPartialContent, batch.Status, batch.Code)
+	require.Equal(s.t, voided, batch.voided)
+	require.Equal(s.t, string(rows), string(batch.rows))
+	require.Equal(s.t, nextKey, batch.NextKey)
+	require.Equal(s.t, number, batch.Snapshot)
+	return batch
+}
+
+func (s *wireStream) requireEnd(status int, code string) {
+	s.t.Helper()
+	problem := s.readBatch()
+	require.Equal(s.t, code, problem.Code)
+	require.Equal(s.t, status, problem.Status)
+	_, err := s.lines.ReadByte()
+	require.ErrorIs(s.t, err, io.ErrUnexpectedEOF)
+}
+
+func TestFollowerGetsEachKindOfChange(t *testing.T) {
+	t.Parallel()
+	cluster, formatRows := fakecluster.New(t, nil), fakecluster.FormatRows
+	number := cluster.PutChunks(0, 10, 20)
+	stream := startGateway(t, cluster).follow("from=5", "")
+	first := stream.requireBatch(number, 20, append(formatRows(1, 5, 10), formatRows(2, 10, 20)...))
+	assert.Nil(t, first.FinalizedKey)
+	stream.requireBatch(cluster.PutChunks(20, 30), 30, formatRows(3, 20, 30))
+	stream.requireBatch(cluster.PutChunks(0, 10), 30, formatRows(4, 5, 10), [2]int64{5, 10})
+	stream.requireBatch(cluster.Reorganize(10, 12), 12, formatRows(5, 10, 12), [2]int64{10, 30})
+	stream.requireBatch(cluster.PutChunks(12, 14), 14, formatRows(6, 12, 14))
+	stream.requireBatch(cluster.Reorganize(12, 16), 16, formatRows(7, 12, 16), [2]int64{12, 14})
+	assert.Equal(t, new(int64(12)), stream.requireBatch(cluster.SetFinalizedKey(12), 16, nil).FinalizedKey)
+	stream.requireBatch(cluster.Compact(0, 12), 16, nil)
+	stream.requireBatch(cluster.DeleteChunks(0, 12), 16, nil, [2]int64{5, 12})
+	stream.requireBatch(cluster.PutChunks(6, 8), 16, formatRows(9, 6, 8), [2]int64{6, 8})
+	stream.requireBatch(cluster.DeleteChunks(12, 16), 8, nil, [2]int64{8, 16})
+	stream.requireBatch(cluster.DeleteChunks(6, 8), 5, nil, [2]int64{5, 8})
+}
+
+func TestFollowerWaitsAtAGapThatWasNeverFilled(t *testing.T) {
+	t.Parallel()
+	cluster, formatRows := fakecluster.New(t, nil), fakecluster.FormatRows
+	cluster.PutChunks(100, 110, 120, 130)
+	cluster.DeleteChunks(110, 120)
+	number := cluster.PutChunks(140, 150)
+	g := startGateway(t, cluster)
+	stream, skipping := g.follow("", ""), g.follow("from=0&allow_gaps=true", "")
+	assert.Equal(t, new(int64(140)), stream.requireBatch(number, 130, cluster.FormatAnswer(0, 130)).GapEnd)
+	assert.Equal(t, new(int64(100)), g.follow("from=0", "").requireBatch(number, 0, nil).GapEnd)
+	skipping.requireBatch(number, 150, cluster.FormatAnswer(0, 150))
+	number = cluster.PutChunks(130, 140)
+	assert.Nil(t, stream.requireBatch(number, 150, cluster.FormatAnswer(130, 150)).GapEnd)
+	skipping.requireBatch(number, 150, formatRows(5, 130, 140), [2]int64{130, 140})
+}
+
+func TestFollowerStartsOnAnEmptyDatasetOrAboveTheHead(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	g := startGateway(t, cluster)
+	fromStart, fromLater := g.follow("", ""), g.follow("from=15", "")
+	require.Empty(t, fromStart.readBatch().rows)
+	fromLater.requireBatch(1, 15, nil)
+	number := cluster.PutChunks(-10, 10)
+	fromStart.requireBatch(number, 10, fakecluster.FormatRows(1, -10, 10))
+	fromLater.requireBatch(number, 15, nil)
+	fromLater.requireBatch(cluster.PutChunks(10, 20), 20, fakecluster.FormatRows(2, 15, 20))
+}
+
+func TestFollowerFiltersWithGetAndPost(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	number := cluster.PutChunks(0, 10)
+	g := startGateway(t, cluster)
+	streams := []*wireStream{
+		g.follow("from=0&where=key:3,13&fields=version", ""),
+		g.follow("", `{"from": 0, "where": [{"key": [3, 13]}, {"absent": [1]}], "fields": ["version"]}`),
+	}
+	other := g.follow("from=0&where=key:4&fields=key", "")
+	other.requireBatch(number, 10, []byte(`{"key":4}`+"\n"))
+	for _, stream := range streams {
+		stream.requireBatch(number, 10, []byte(`{"version":1}`+"\n"))
+	}
+	number = cluster.PutChunks(10, 20)
+	other.requireBatch(number, 20, nil)
+	for _, stream := range streams {
+		stream.requireBatch(number, 20, []byte(`{"version":2}`+"\n"))
+	}
+}
+
+func TestCursorResumesOnAnotherGatewayWithinAndBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	cluster, formatRows := fakecluster.New(t, nil), fakecluster.FormatRows
+	cluster.PutChunks(0, 10, 20, 30, 40, 50, 60)
+	cursor := "cursor=" + startGateway(t, cluster).follow("from=0", "").readBatch().Cursor
+	cluster.Compact(0, 20)
+	cluster.DeleteChunks(20, 30)
+	cluster.PutChunks(40, 50)
+	cluster.Compact(40, 60)
+	number := cluster.PutChunks(60, 70)
+	g := startGateway(t, cluster)
+	corrected, appended := formatRows(8, 40, 50), formatRows(10, 60, 70)
+	g.follow(cursor, "").requireBatch(number, 70, bytes.Join([][]byte{corrected, appended}, nil),
+		[2]int64{20, 30}, [2]int64{40, 50})
+	requireBody(t, g.get(datasetPath+"/changes?since=2"), http.StatusOK, fmt.Appendf(nil,
+		`{"snapshot":7,"since":2,"ranges":[{"start":0,"end":20,"rows_unchanged":true},{"start":20,"end":30},`+
+			`{"start":40,"end":50},{"start":50,"end":60,"rows_unchanged":true},{"start":60,"end":70}],`+
+			`"next_cursor":%q}`+"\n", g.readFeed("since=2").NextCursor))
+
+	cluster.ExpireHistory()
+	number = cluster.PutChunks(70, 80)
+	g.waitUntilCurrent().follow(cursor, "").requireBatch(number, 80,
+		cluster.ConcatenateChunks(cluster.Snapshot(), 40, 80), [2]int64{20, 30}, [2]int64{40, 60})
+}
+
+func TestIdleFollowerOutlastsTheRetention(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	cluster.PutChunks(0, 10)
+	stream := startGateway(t, cluster).follow("", "", "Chunksched-Keep-Alive", "100")
+	stream.readBatch()
+	cluster.ExpireHistory()
+	cluster.ExpireHistory()
+	marker, err := stream.lines.ReadString('\n')
+	require.NoError(t, err)
+	require.Equal(t, "\x1e"+`{"status":102}`+"\n", marker)
+	stream.requireBatch(cluster.PutChunks(10, 20), 20, fakecluster.FormatRows(2, 10, 20))
+}
+
+func TestCursorOfAnotherHistoryIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	cluster.PutChunks(0, 10)
+	g := startGateway(t, cluster)
+	stream := g.follow("from=0", "")
+	resumption := followPath + "cursor=" + stream.readBatch().Cursor
+	requireProblem(t, startGateway(t, fakecluster.New(t, nil)).get(resumption), http.StatusGone, "history_expired")
+	requireProblem(t, g.get(resumption[:len(resumption)-2]), http.StatusBadRequest, "invalid_cursor")
+	requireProblem(t, g.get(followPath+"cursor="), http.StatusBadRequest, "invalid_cursor")
+	for _, parameter := range []string{"from=0", "to=5", "limit=1", "snapshot=2", "explain=true"} {
+		requireProblem(t, g.get(resumption+"&"+parameter), http.StatusBadRequest, "invalid_parameter")
+	}
+	requireProblem(t, g.get(strings.Replace(resumption, "follow=true", "follow=false", 1)),
+		http.StatusBadRequest, "invalid_parameter")
+	requireProblem(t, g.get(followPath+"table=logs"), http.StatusNotFound, "unknown_table")
+
+	recreated := &pb.Dataset{Name: fakecluster.Dataset, Replicas: 3, KeyField: "key", CreatedAt: 3}
+	cluster.Publish(&pb.SnapshotDelta{Datasets: []*pb.Dataset{recreated}})
+	stream.requireEnd(http.StatusGone, "history_expired")
+	requireProblem(t, g.get(resumption), http.StatusGone, "history_expired")
+}
+
+func TestFollowedStreamEndsWithTheLeaseAndAtShutdown(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "300ms", "grace_window": "3s"})
+	cluster.PutChunks(0, 10)
+	g := launchGateway(t, cluster, gateway.Config{ServeStale: true}).waitUntilCurrent()
+	var stream *wireStream
+	g.waitUntil(func() bool { return g.get("/v1/datasets?allow_stale=false").status == http.StatusOK })
+	stream = g.follow("", "")
+	stream.readBatch()
+	cluster.Silent.Store(true)
+	stream.requireEnd(http.StatusServiceUnavailable, "stale_snapshot")
+	requireProblem(t, g.get(followPath+"allow_stale=false"), http.StatusServiceUnavailable, "stale_snapshot")
+	stream = g.follow("", "")
+	stream.requireBatch(2, 10, cluster.FormatAnswer(0, 10))
+	g.stop()
+	stream.requireEnd(http.StatusServiceUnavailable, "not_ready")
+}
+
+func TestLargeCorrectionLowersNextKey(t *testing.T) {
+	t.Parallel()
+	const keyCount = 12 << 20 / fakecluster.RowSize
+	cluster := fakecluster.New(t, nil)
+	cluster.PutChunks(0, 10, keyCount, keyCount+10, keyCount+20, keyCount+30)
+	// The least memory limit allows corrections of 6 MiB.
+	g := launchGateway(t, cluster, gateway.Config{MemoryLimit: 960 << 20}).waitUntilCurrent()
+	stream := g.follow("from=0", "")
+	readRest := func(batch wireBatch) []byte {
+		for batch.NextKey < keyCount+30 {
+			next := stream.readBatch()
+			require.Empty(t, next.voided)
+			require.Less(t, len(next.rows), 3<<20)
+			batch.rows, batch.NextKey = append(batch.rows, next.rows...), next.NextKey
+		}
+		return batch.rows
+	}
+	require.True(t, bytes.Equal(cluster.FormatAnswer(0, keyCount+30), readRest(stream.readBatch())))
+	cluster.DeleteChunks(keyCount+10, keyCount+20)
+	stream.readBatch()
+	cluster.ExpireHistory()
+	cluster.PutChunks(10, keyCount)
+	batch := stream.readBatch()
+	require.Equal(t, [][2]int64{{10, keyCount + 30}}, batch.voided)
+	require.Less(t, batch.NextKey, int64(keyCount))
+	require.True(t, bytes.Equal(cluster.FormatAnswer(10, batch.NextKey), batch.rows))
+	require.True(t, bytes.Equal(cluster.FormatAnswer(10, keyCount+30), readRest(batch)), "the stream passes the gap")
+}
+
+func TestFollowersShareReadsAndScans(t *testing.T) {
+	t.Parallel()
+	const filterCount, blockCount = 5, 3
+	cluster := fakecluster.New(t, nil)
+	g := launchGateway(t, cluster, cachingConfig).waitUntilCurrent()
+	var streams []*wireStream
+	for index := range 10 * filterCount {
+		filter := index % filterCount
+		streams = append(streams, g.follow(fmt.Sprintf("from=0&where=key:%d,1%[1]d,2%[1]d", filter), ""))
+		streams[index].readBatch()
+	}
+	// Each follower requests its segment before the read ends.
+	var gate = make(chan struct{}, 1)
+	cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault { <-gate; return fakecluster.Fault{} })
+	defer close(gate)
+	for block := range int64(blockCount) {
+		number := cluster.PutChunks(10*block, 10*block+10)
+		g.waitUntil(func() bool { return g.hasMetric(fmt.Sprint("follow_scans_total ", (block+1)*filterCount)) })
+		gate <- struct{}{}
+		for index, stream := range streams {
+			key := 10*block + int64(index%filterCount)
+			stream.requireBatch(number, 10*block+10, fakecluster.FormatRows(uint64(block+1), key, key+1))
+		}
+	}
+	assert.True(t, g.hasMetric(fmt.Sprint("follow_scans_total ", blockCount*filterCount)))
+	assert.True(t, g.hasMetric(fmt.Sprint(`cache_reads_total{result="miss"} `, blockCount)))
+}
+
+func TestStalledFollowersLoseTheirMemoryToOthers(t *testing.T) {
+	t.Parallel()
+	const keyCount, stalledCount = 40 << 20 / fakecluster.RowSize, 20
+	cluster := fakecluster.New(t, nil)
+	cluster.PutChunks(0, keyCount)
+	// The least memory limit has 36 MiB for the batches of one client.
+	g := launchGateway(t, cluster, gateway.Config{MemoryLimit: 960 << 20}).waitUntilCurrent()
+	for index := range stalledCount {
+		g.sendRaw(fmt.Sprintf("GET %sfrom=%d HTTP/1.1\r\nHost: gateway\r\n\r\n", followPath, index))
+	}
+	g.waitUntil(func() bool { return !g.hasMetric("evicted_followers_total 0") })
+	mirror := startMirror(t, clientConfig(g), followedQuery{})
+	mirror.waitForKey(keyCount)
+	require.True(t, bytes.Equal(cluster.FormatAnswer(0, keyCount), mirror.formatRows()))
+}
+
+func TestFollowedStreamOutlastsMaxQueryDurationAndAFailedRead(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "3s"})
+	stream := startGateway(t, cluster).follow("from=0", "")
+	stream.readBatch()
+	time.Sleep(cluster.Snapshot().Settings().MaxQueryDuration + time.Second)
+	stream.requireBatch(cluster.PutChunks(0, 10), 10, fakecluster.FormatRows(1, 0, 10))
+	cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
+		return fakecluster.Fault{Status: http.StatusNotFound}
+	})
+	cluster.PutChunks(0, 10)
+	problem := stream.readBatch()
+	require.Equal(t, "chunk_unavailable", problem.Code)
+	require.Empty(t, problem.voided)
+}
