@@ -36,6 +36,7 @@ snapshot, stale and rows, and with --limit also next_key.
 the file only once that is complete.`,
 		Example: `  chunksched query blocks --from 7000 --to 7010
   chunksched query chain --table logs --where address:0x1f98,0xa0b8 --fields block_number,data
+  chunksched query chain --table logs --where address:0x1f98 --from 7000 --follow
   chunksched query blocks --from 0 --to 100 --gateway https://gateway.example.org`,
 		Args: requireArguments("DATASET"),
 	}
@@ -76,6 +77,7 @@ the file only once that is complete.`,
 	command.MarkFlagsMutuallyExclusive("output", "explain")
 	fieldLists := command.Flags().StringArray("fields", nil, "print only the fields `NAME[,NAME...]`; repeatable")
 	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
+	follow := addFollowFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		query.Dataset = arguments[0]
 		query.IsFromLiteral, query.IsToLiteral = command.Flags().Changed("from"), command.Flags().Changed("to")
@@ -100,6 +102,9 @@ the file only once that is complete.`,
 			return err
 		}
 		defer gatewayClient.Close()
+		if follow.isEnabled || command.Flags().Changed("cursor") {
+			return followRows(command, gatewayClient, query, follow.cursor, *asJSON)
+		}
 		if *explains {
 			return explainQuery(command, gatewayClient, query, *asJSON)
 		}

@@ -26,7 +26,7 @@ func addFollowFlags(command *cobra.Command) *followFlags {
 		"keep printing new and corrected rows, in batches with the markers 205 and 206; with --json, one batch a line")
 	command.Flags().StringVar(&flags.cursor, "cursor", "", "follow from the `CURSOR` of a batch, instead of --from")
 	command.MarkFlagsMutuallyExclusive("cursor", "from")
-	for _, name := range []string{"to", "snapshot", "limit", "explain"} {
+	for _, name := range []string{"to", "snapshot", "limit", "explain", "output"} {
 		command.MarkFlagsMutuallyExclusive("follow", name)
 		command.MarkFlagsMutuallyExclusive("cursor", name)
 	}

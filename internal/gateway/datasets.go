@@ -24,6 +24,7 @@ type datasetEntry struct {
 	End             *int64     `json:"end"`
 	Ranges          []keyRange `json:"ranges"`
 	RangesTruncated bool       `json:"ranges_truncated,omitempty"`
+	FinalizedKey    *int64     `json:"finalized_key,omitempty"`
 	// Indexes has the indexed fields by table.
 	Indexes map[string][]string `json:"indexes,omitempty"`
 }
@@ -49,6 +50,7 @@ func newDatasetEntry(dataset *router.Dataset) datasetEntry {
 	entry := datasetEntry{
 		Name: dataset.Name, KeyField: dataset.KeyField, Replicas: dataset.Replicas,
 		ChunkCount: dataset.ChunkCount(), Size: dataset.Size(), Ranges: []keyRange{}, Indexes: map[string][]string{},
+		FinalizedKey: dataset.FinalizedKey,
 	}
 	for _, declared := range dataset.Indexes {
 		entry.Indexes[declared.GetTable()] = declared.GetFields()

@@ -77,6 +77,8 @@ type exchange struct {
 	headerSent bool
 	sentBytes  int64
 	isMetadata bool
+	// isFollowed marks a followed stream, whose duration is no latency.
+	isFollowed bool
 	// needsEndMarker starts as the client's request for one. From headerSent on, it means that one is announced.
 	needsEndMarker bool
 	keepAlive      keepAlive
@@ -123,13 +125,18 @@ func (e *exchange) releaseSlots() {
 	if e.releaseSnapshot != nil {
 		e.releaseSnapshot()
 	}
-	if e.bufferBytes > 0 {
-		e.server.memory.RemoveBytes(listScopes(e.server.shares.buffers, e.client), e.bufferBytes)
-	}
+	e.releaseBuffers()
 	if e.compressor != nil {
 		e.releaseCompressor()
 	}
 	e.releaseAdmission()
+}
+
+func (e *exchange) releaseBuffers() {
+	if e.bufferBytes > 0 {
+		e.server.memory.RemoveBytes(listScopes(e.server.shares.buffers, e.client), e.bufferBytes)
+		e.bufferBytes = 0
+	}
 }
 
 func (e *exchange) releaseAdmission() {

@@ -68,6 +68,9 @@ type followedStream struct {
 func (q *rowsQuery) serveFollowedRows() error {
 	s := &followedStream{exchange: q.exchange, dataset: q.request.PathValue("dataset")}
 	q.isFollowed = true
+	if q.isArrow {
+		return newProblem(codeInvalidParameter, "follow=true sends only JSON Lines, not the format arrow")
+	}
 	if err := s.setStart(); err != nil {
 		return err
 	}

@@ -119,7 +119,6 @@ func changeRandomly(cluster *fakecluster.Cluster, random *rand.Rand) {
 func TestEachMirrorEqualsTheSnapshotOfItsMarker(t *testing.T) {
 	t.Parallel()
 	cluster := fakecluster.New(t, nil)
-	cluster.KeepsExpiredVersions.Store(true)
 	gateways := []*testGateway{
 		launchGateway(t, cluster, cachingConfig).waitUntilCurrent(), startGateway(t, cluster), startGateway(t, cluster),
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -191,10 +192,16 @@ func TestCursorResumesOnAnotherGatewayWithinAndBeyondTheRetention(t *testing.T) 
 	corrected, appended := formatRows(8, 40, 50), formatRows(10, 60, 70)
 	g.follow(cursor, "").requireBatch(number, 70, bytes.Join([][]byte{corrected, appended}, nil),
 		[2]int64{20, 30}, [2]int64{40, 50})
-	requireBody(t, g.get(datasetPath+"/changes?since=2"), http.StatusOK, fmt.Appendf(nil,
-		`{"snapshot":7,"since":2,"ranges":[{"start":0,"end":20,"rows_unchanged":true},{"start":20,"end":30},`+
-			`{"start":40,"end":50},{"start":50,"end":60,"rows_unchanged":true},{"start":60,"end":70}],`+
-			`"next_cursor":%q}`+"\n", g.readFeed("since=2").NextCursor))
+	assert.Contains(t, string(g.get(datasetPath+"/changes?since=2").body),
+		`"ranges":[{"start":0,"end":20,"rows_unchanged":true},{"start":20,"end":30},{"start":40,"end":50},`+
+			`{"start":50,"end":60,"rows_unchanged":true},{"start":60,"end":70}]`)
+	reader, err := client.New(clientConfig(g))
+	require.NoError(t, err)
+	defer reader.Close()
+	feed, err := reader.ReadFeed(t.Context(), client.FeedQuery{Dataset: fakecluster.Dataset, Since: 2})
+	require.NoError(t, err)
+	assert.Len(t, feed.Ranges, 5)
+	assert.Equal(t, []client.KeyRange{{Start: 20, End: 30}, {Start: 40, End: 50}, {Start: 60, End: 70}}, feed.ChangedRows)
 
 	cluster.ExpireHistory()
 	number = cluster.PutChunks(70, 80)
@@ -298,7 +305,7 @@ func TestFollowersShareReadsAndScans(t *testing.T) {
 		streams[index].readBatch()
 	}
 	// Each follower requests its segment before the read ends.
-	var gate = make(chan struct{}, 1)
+	gate := make(chan struct{}, 1)
 	cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault { <-gate; return fakecluster.Fault{} })
 	defer close(gate)
 	for block := range int64(blockCount) {

@@ -17,6 +17,8 @@ type metrics struct {
 	abandonedRequests prometheus.Counter
 	indexScans        prometheus.Counter
 	ignoredIndexes    prometheus.Counter
+	followScans       prometheus.Counter
+	evictedFollowers  prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, queryCount, followerCount *atomic.Int64, gate *admission.Gate) *metrics {
@@ -41,6 +43,13 @@ func newMetrics(registry prometheus.Registerer, queryCount, followerCount *atomi
 		ignoredIndexes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "chunksched_gateway_ignored_indexes_total",
 			Help: "Scans that read pages because the holders declined the index.",
+		}),
+		followScans: factory.NewCounter(prometheus.CounterOpts{
+			Name: "chunksched_gateway_follow_scans_total", Help: "Scans for followed streams, which share them.",
+		}),
+		evictedFollowers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "chunksched_gateway_evicted_followers_total",
+			Help: "Followed streams that were ended because their client read slowly while memory was short.",
 		}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "chunksched_gateway_request_duration_seconds", Help: "Time until the last byte of an API request.",

@@ -35,7 +35,7 @@ var commonParameters = []string{minSnapshotParameter, allowStaleParameter}
 
 var rowsParameters = []string{
 	whereParameter, fieldsParameter, allowUnknownFieldsParameter, limitParameter, explainParameter, formatParameter,
-	snapshotParameter, tableParameter, fromParameter, toParameter, allowGapsParameter,
+	snapshotParameter, tableParameter, fromParameter, toParameter, allowGapsParameter, followParameter, cursorParameter,
 }
 
 type keyRange = snapshot.KeyRange

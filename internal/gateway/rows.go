@@ -40,6 +40,14 @@ func serveRows(e *exchange) error {
 	if err := cmp.Or(e.requireChunkedEncoding(), e.parseKeepAliveHeader(), q.parseOptions()); err != nil {
 		return err
 	}
+	switch isFollowed, err := e.parseBoolean(followParameter, false); {
+	case err != nil:
+		return err
+	case isFollowed:
+		return q.serveFollowedRows()
+	case e.parameters.Has(cursorParameter):
+		return newProblem(codeInvalidParameter, "parameter cursor needs follow=true")
+	}
 	defer e.stopKeepAlive()
 	if err := e.serveKeyRange(q.streamRows); err != nil || !e.needsEndMarker || !e.headerSent && !q.reportsProgress {
 		return err

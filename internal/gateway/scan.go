@@ -28,6 +28,11 @@ func (q *rowsQuery) needsScan() bool {
 		q.body.where != nil || q.body.fields != nil || q.reportsProgress || q.explanation != nil || q.isArrow
 }
 
+func (q *rowsQuery) estimateFilterMemory() int {
+	texts := slices.Concat(q.parameters[whereParameter], q.parameters[fieldsParameter])
+	return scan.EstimateFilterMemory(texts...) + q.body.estimateMemory()
+}
+
 func (q *rowsQuery) parseFilter() (filter scan.Filter, err error) {
 	filter.Conditions, err = scan.ParseConditions(q.parameters[whereParameter])
 	if err == nil && q.parameters.Has(fieldsParameter) {
@@ -58,9 +63,7 @@ func (e *exchange) checkScanFormat(chunk *router.Chunk) error {
 
 func (q *rowsQuery) scanRows(dataset *router.Dataset, keys keyRange) error {
 	e := q.exchange
-	filterSize := scan.EstimateFilterMemory(
-		slices.Concat(e.parameters[whereParameter], e.parameters[fieldsParameter])...) + q.body.estimateMemory()
-	queuedAt := time.Now()
+	filterSize, queuedAt := q.estimateFilterMemory(), time.Now()
 	if err := e.reserveQueuedBuffer(filterSize); err != nil {
 		return err
 	}
@@ -92,26 +95,53 @@ func (q *rowsQuery) scanRows(dataset *router.Dataset, keys keyRange) error {
 	if class == admission.ClassLarge {
 		runtimetuner.RequestParallelism()
 	}
-	keyField, _ := dataset.FindKeyField(e.getSnapshotNumber()) // findDataset has checked it.
-	keyField = format.Table{Name: e.parameters.Get(tableParameter)}.GetKeyField(keyField)
 	if q.explanation != nil {
 		q.explanation = &explanation{Snapshot: e.getSnapshotNumber(), Reasons: []string{}}
 	}
-	scanner, err := q.newIndexScanner(dataset, filter, keyField, chunkCount)
-	if err != nil {
-		q.explanation.recordReason(err)
+	request, scanner := q.newScanRequest(dataset, keys, filter, chunkCount)
+	request.QueuedTime = time.Since(queuedAt)
+	if q.isArrow {
+		err = q.runArrowScan(request)
+	} else {
+		q.setOutput(&request)
+		err = scan.Run(e.request.Context(), request)
 	}
-	request := scan.Request{
+	if err == nil && q.explanation != nil {
+		if scanner != nil {
+			q.explanation.Index.RequestCount, q.explanation.Index.Size = scanner.GetTraffic()
+		}
+		return e.writeJSON(q.explanation)
+	}
+	if err != nil && e.headerSent && !q.isArrow {
+		if failure := convertError(err); slices.Contains(repeatableCodes, failure.Code) {
+			// Without a line feed, the answer still ends inside a row.
+			document := failure.encode()
+			e.stopKeepAlive()
+			_ = e.sendBody([]byte(problemSeparator), document[:len(document)-1]) // The abort follows in any case.
+		}
+	}
+	return err
+}
+
+// newScanRequest leaves the output unset. It uses no index, and scanner is nil, if chunkCount is zero.
+func (q *rowsQuery) newScanRequest(
+	dataset *router.Dataset, keys keyRange, filter scan.Filter, chunkCount int,
+) (request scan.Request, scanner *router.IndexScanner) {
+	e := q.exchange
+	keyField, _ := dataset.FindKeyField(e.getSnapshotNumber()) // findDataset has checked it.
+	keyField = format.Table{Name: e.parameters.Get(tableParameter)}.GetKeyField(keyField)
+	if chunkCount > 0 || q.explanation != nil {
+		var err error
+		if scanner, err = q.newIndexScanner(dataset, filter, keyField, chunkCount); err != nil {
+			q.explanation.recordReason(err)
+		}
+	}
+	request = scan.Request{
 		Resources: scan.Resources{
 			Processors: e.server.scanProcessors, Budget: &e.server.memory, MaxCPUTime: e.server.config.MaxScanTime, Client: netip.Addr(e.client).String(),
 			RequiredScopes: listScopes(e.server.shares.scans, e.client), ReadAheadScopes: listScopes(e.server.shares.scanReadAhead, e.client),
 		},
-		Filter:     filter,
-		From:       keys.Start,
-		To:         keys.End,
-		KeyField:   keyField,
-		QueuedTime: time.Since(queuedAt),
-		Limit:      q.limit,
+		Filter: filter, From: keys.Start, To: keys.End, KeyField: keyField, Limit: q.limit,
 		Chunks: func(yield func(scan.Chunk) bool) {
 			for chunk := range e.listChunks(dataset, keys) {
 				input := scan.Chunk{
@@ -137,27 +167,7 @@ func (q *rowsQuery) scanRows(dataset *router.Dataset, keys keyRange) error {
 	if scanner != nil {
 		request.IndexedChunkCount = chunkCount
 	}
-	if q.isArrow {
-		err = q.runArrowScan(request)
-	} else {
-		q.setOutput(&request)
-		err = scan.Run(e.request.Context(), request)
-	}
-	if err == nil && q.explanation != nil {
-		if scanner != nil {
-			q.explanation.Index.RequestCount, q.explanation.Index.Size = scanner.GetTraffic()
-		}
-		return e.writeJSON(q.explanation)
-	}
-	if err != nil && e.headerSent && !q.isArrow {
-		if failure := convertError(err); slices.Contains(repeatableCodes, failure.Code) {
-			// Without a line feed, the answer still ends inside a row.
-			document := failure.encode()
-			e.stopKeepAlive()
-			_ = e.sendBody([]byte(problemSeparator), document[:len(document)-1]) // The abort follows in any case.
-		}
-	}
-	return err
+	return request, scanner
 }
 
 // setOutput sets the members of request that receive the answer.

@@ -13,8 +13,9 @@ var errLimitReached = errors.New("the answer has its limit of rows")
 type progress struct {
 	rowCount int64
 	// reportedKey is the argument of the last call of ReportProgress, at reportedAt.
-	reportedKey int64
-	reportedAt  time.Time
+	reportedKey    int64
+	reportedAt     time.Time
+	unreportedSize int
 	// isReportDue is set by a tick, which saves reading the clock for each key.
 	isReportDue bool
 	// boundaryKey is the end of the last chunk, if isAtBoundary: no row has followed that.
@@ -42,7 +43,7 @@ func (s *scan) passBoundary(nextKey int64) error {
 // reportProgress has no effect until a report is due and possible.
 func (s *scan) reportProgress() error {
 	p := &s.progress
-	isFull := s.typedSize >= typedOutputSize
+	isFull := s.typedSize >= typedOutputSize || s.ProgressSize > 0 && p.unreportedSize >= s.ProgressSize
 	if !p.isReportDue && !isFull || !p.isAtBoundary || s.isSearching || p.boundaryKey <= p.reportedKey ||
 		s.jsonFilter.findUnknownField() != nil {
 		return nil
@@ -55,7 +56,7 @@ func (s *scan) reportProgress() error {
 			return err
 		}
 	}
-	p.reportedKey, p.reportedAt, p.isReportDue = p.boundaryKey, time.Now(), false
+	p.reportedKey, p.reportedAt, p.isReportDue, p.unreportedSize = p.boundaryKey, time.Now(), false, 0
 	return s.ReportProgress(p.boundaryKey)
 }
 

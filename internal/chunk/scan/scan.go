@@ -81,6 +81,8 @@ type Request struct {
 	// advanced. The answer so far then has exactly the selected rows below nextKey.
 	ReportProgress   func(nextKey int64) error
 	ProgressInterval time.Duration
+	// ProgressSize, if not zero, also makes a report due once that many bytes have been written since the last.
+	ProgressSize int
 	// NextKey, if not nil, receives that key for the whole answer, before the last Write.
 	NextKey *int64
 }
@@ -389,6 +391,7 @@ func (s *scan) writeRow(key int64, row []byte) error {
 func (s *scan) flushOutput() error {
 	err := s.Write(s.output, false)
 	s.hasWritten = true
+	s.progress.unreportedSize += len(s.output)
 	s.output = s.output[:0]
 	return err
 }
