@@ -77,7 +77,7 @@ func (q *rowsQuery) serveFollowedRows() error {
 	if err := s.joinSelection(q); err != nil {
 		return err
 	}
-	defer s.server.followHub.removeStream(s)
+	defer s.server.followers.hub.removeStream(s)
 	s.describeRows()
 	if s.request.Method == http.MethodHead {
 		return nil
@@ -156,7 +156,7 @@ func (s *followedStream) joinSelection(q *rowsQuery) error {
 	}
 	filter.AllowsUnknownFields, q.body = true, rowsBody{}
 	defer s.releaseBuffers()
-	return s.server.followHub.addStream(s, filter, filterSize)
+	return s.server.followers.hub.addStream(s, filter, filterSize)
 }
 
 // pinNewestSnapshot fails unless that snapshot continues the cursor's history.
@@ -267,7 +267,7 @@ func (s *followedStream) awaitSignal(signal <-chan struct{}) error {
 func (s *followedStream) sendBatch() (isCurrent bool, _ error) {
 	pinned := s.query.Snapshot()
 	dataset := pinned.Dataset(s.dataset)
-	changed, err := s.server.followHub.listChangedRows(pinned, dataset, s.cursor)
+	changed, err := s.server.followers.hub.listChangedRows(pinned, dataset, s.cursor)
 	if err != nil {
 		return false, err
 	}

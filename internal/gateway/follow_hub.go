@@ -24,7 +24,6 @@ const (
 
 // followHub has what the followed streams of a gateway share.
 type followHub struct {
-	server  *server
 	changes *lru.Cache[changeKey, func() ([]keyRange, error)]
 
 	mutex         sync.Mutex
@@ -33,11 +32,10 @@ type followHub struct {
 	lastEvictedAt time.Time
 }
 
-func newFollowHub(s *server) *followHub {
+func newFollowHub() *followHub {
 	changes, _ := lru.New[changeKey, func() ([]keyRange, error)](cachedChangeCount) // The size is positive.
 	return &followHub{
-		server: s, changes: changes,
-		selections: map[selectionKey]*selection{}, streams: map[*followedStream]struct{}{},
+		changes: changes, selections: map[selectionKey]*selection{}, streams: map[*followedStream]struct{}{},
 	}
 }
 
@@ -71,11 +69,11 @@ func (h *followHub) addStream(stream *followedStream, filter scan.Filter, filter
 	selected := h.selections[key]
 	if selected == nil {
 		selected = &selection{
-			hub: h, key: key, dataset: stream.dataset, table: table, filter: filter, filterSize: filterSize,
-			filterScopes: listScopes(h.server.shares.followers, stream.client), segments: map[segmentKey]*segment{},
+			server: stream.server, key: key, dataset: stream.dataset, table: table, filter: filter, filterSize: filterSize,
+			filterScopes: listScopes(stream.server.shares.followers, stream.client), segments: map[segmentKey]*segment{},
 		}
-		if h.server.memory.AddBytes(selected.filterScopes, filterSize) != nil {
-			return newMemoryProblem(h.server.shares.followers)
+		if stream.server.memory.AddBytes(selected.filterScopes, filterSize) != nil {
+			return newMemoryProblem(stream.server.shares.followers)
 		}
 		selected.ctx, selected.cancel = context.WithCancel(context.Background())
 		h.selections[key] = selected
@@ -92,16 +90,16 @@ func (h *followHub) removeStream(stream *followedStream) {
 	if selected := stream.selection; selected.streamCount.Add(-1) == 0 {
 		selected.cancel()
 		delete(h.selections, selected.key)
-		h.server.memory.RemoveBytes(selected.filterScopes, selected.filterSize)
+		stream.server.memory.RemoveBytes(selected.filterScopes, selected.filterSize)
 	}
 }
 
-// reserveBatchMemory takes the memory from slow clients, if necessary.
-func (h *followHub) reserveBatchMemory(ctx context.Context, scopes []memorybudget.Scope, size int) error {
-	for deadline := time.Now().Add(batchMemoryTimeout); h.server.memory.AddBytes(scopes, size) != nil; {
-		h.evictSlowStreams()
-		if time.Now().After(deadline) || !ctxtime.Sleep(ctx, memoryPollInterval) {
-			return newMemoryProblem(h.server.shares.followers)
+// reserveMemory takes the memory from slow clients, if necessary.
+func (s *selection) reserveMemory(scopes []memorybudget.Scope, size int) error {
+	for deadline := time.Now().Add(batchMemoryTimeout); s.server.memory.AddBytes(scopes, size) != nil; {
+		s.server.followers.hub.evictSlowStreams()
+		if time.Now().After(deadline) || !ctxtime.Sleep(s.ctx, memoryPollInterval) {
+			return newMemoryProblem(s.server.shares.followers)
 		}
 	}
 	return nil
@@ -119,7 +117,7 @@ func (h *followHub) evictSlowStreams() {
 	for stream := range h.streams {
 		if since := stream.sendingSince.Load(); since != nil && now.Sub(*since) >= evictionAge {
 			if !stream.isEvicted.Swap(true) {
-				h.server.metrics.evictedFollowers.Inc()
+				stream.server.metrics.evictedFollowers.Inc()
 			}
 			setWriteDeadline(stream.writer, now)
 		}

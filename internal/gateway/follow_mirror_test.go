@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -166,7 +165,7 @@ func TestEachMirrorEqualsTheSnapshotOfItsMarker(t *testing.T) {
 	_, end, _ := cluster.Snapshot().Dataset(fakecluster.Dataset).Bounds()
 	cluster.PutChunks(0, end+100)
 	snapshots.Store(cluster.Snapshot().Number(), cluster.Snapshot())
-	for index, m := range mirrors {
-		t.Run(fmt.Sprint("follower ", index), func(*testing.T) { m.waitForKey(end + 100) })
+	for _, m := range mirrors {
+		m.waitForKey(end + 100)
 	}
 }

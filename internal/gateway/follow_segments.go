@@ -37,7 +37,7 @@ var errScanEnded = errors.New("the scan starts no further segment")
 
 // selection is the rows that a group of followers has requested.
 type selection struct {
-	hub     *followHub
+	server  *server
 	key     selectionKey
 	dataset string
 	// table is the values of that parameter.
@@ -84,7 +84,7 @@ func (s *selection) acquireSegment(query *router.Query, client httpserver.Client
 	defer s.mutex.Unlock()
 	found := s.segments[key]
 	if found == nil {
-		found = s.addSegment(key, listScopes(s.hub.server.shares.followers, client))
+		found = s.addSegment(key, listScopes(s.server.shares.followers, client))
 		go (&segmentScan{selection: s, client: client, current: found, expiry: getPinExpiry(query)}).run(query)
 	}
 	if found.referenceCount++; !found.isRequested {
@@ -108,7 +108,7 @@ func (s *selection) releaseSegment(released *segment) {
 	defer s.mutex.Unlock()
 	if released.referenceCount--; released.referenceCount == 0 {
 		s.forgetSegment(released)
-		s.hub.server.memory.RemoveBytes(released.scopes, cap(released.rows))
+		s.server.memory.RemoveBytes(released.scopes, cap(released.rows))
 	}
 }
 
@@ -133,7 +133,7 @@ type segmentScan struct {
 }
 
 func (s *segmentScan) run(query *router.Query) {
-	s.hub.server.metrics.followScans.Inc()
+	s.server.metrics.followScans.Inc()
 	err := query.RunWithRestart(s.ctx, func(attempt *router.Query) error {
 		if attempt.Snapshot() != query.Snapshot() {
 			return errScanSuperseded
@@ -148,7 +148,7 @@ func (s *segmentScan) run(query *router.Query) {
 
 func (s *segmentScan) scanRows(query *router.Query) error {
 	// The scan can outlive the request that has started it.
-	q := &rowsQuery{exchange: &exchange{server: s.hub.server, client: s.client, query: query, parameters: url.Values{}}}
+	q := &rowsQuery{exchange: &exchange{server: s.server, client: s.client, query: query, parameters: url.Values{}}}
 	if s.table != nil {
 		q.parameters[tableParameter] = s.table
 	}
@@ -179,14 +179,14 @@ func (s *segmentScan) scanRows(query *router.Query) error {
 func (s *segmentScan) appendRows(rows []byte, isLast bool) error {
 	current := s.current
 	if size := len(current.rows) + len(rows); size > cap(current.rows) {
-		if limit := s.hub.server.shares.followers.Limit / 2; size > limit {
+		if limit := s.server.shares.followers.Limit / 2; size > limit {
 			return newProblem(codeScanLimit, "the selected rows of one key at or above %d exceed %d MiB",
 				current.key.keys.Start, limit>>20)
 		}
 		if !isLast {
 			size += size / 2
 		}
-		if err := s.hub.reserveBatchMemory(s.ctx, current.scopes, size-cap(current.rows)); err != nil {
+		if err := s.reserveMemory(current.scopes, size-cap(current.rows)); err != nil {
 			return err
 		}
 		current.rows = append(make([]byte, 0, size), current.rows...)

@@ -35,6 +35,7 @@ type followers struct {
 	// limits the processors that different answers take.
 	answers  singleflight.Group
 	builders chan struct{}
+	hub      *followHub
 
 	mutex   sync.Mutex
 	watches map[string]*datasetWatch
@@ -51,7 +52,7 @@ type datasetWatch struct {
 
 func newFollowers(chunkRouter *router.Router, maxCount int) *followers {
 	f := &followers{router: chunkRouter, slots: httpserver.NewClientLimit(maxCount), watches: map[string]*datasetWatch{}}
-	f.builders = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+	f.builders, f.hub = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), newFollowHub()
 	f.drained, f.drain = context.WithCancel(context.Background())
 	return f
 }
