@@ -80,6 +80,7 @@ func checkHistory(h *history) *checker {
 	c.checkFiles()
 	c.checkBudgets()
 	c.checkFeed()
+	c.checkFollowers()
 	c.checkJoins()
 	c.checkRule(ruleStalledChange, len(h.StalledChanges) == 0, "%v", h.StalledChanges)
 	return c

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	ruleWrongMirror   = "P14: a follower's mirror equals the snapshot that its marker names"
-	ruleRefusedCursor = "P14: a cursor works on any gateway"
-	ruleStuckFollower = "P14: a follower reaches the last snapshot"
+	ruleWrongMirror     = "P14: a follower's mirror equals the snapshot that its marker names"
+	ruleRefusedCursor   = "P14: a cursor works on any gateway"
+	ruleStuckFollower   = "P14: a follower reaches the last snapshot"
+	streamFollowerCount = 6
 	// followerSilenceTimeout lets a follower leave a paused gateway.
 	followerSilenceTimeout = 3 * time.Second
 )
@@ -34,11 +35,12 @@ type followedBatch struct {
 
 // streamMarker is a marker of a followed stream, or a problem.
 type streamMarker struct {
-	Status       int
-	From, To     int
-	Snapshot     uint64
-	NextKey      int `json:"next_key"`
-	Cursor, Code string
+	Status   int
+	From, To int
+	Snapshot uint64
+	NextKey  int  `json:"next_key"`
+	GapEnd   *int `json:"gap_end"`
+	Cursor   string
 }
 
 // streamFollower mirrors the dataset events from fromKey on.
@@ -75,8 +77,8 @@ func (c *cluster) runStreamFollower(ctx context.Context, random *rand.Rand, inde
 	appendRecord(c, &c.history.LastBatches, f.last)
 }
 
-// followGateway applies batches until the stream ends. With a minSnapshot, it returns true at the first silence.
-func (f *streamFollower) followGateway(ctx context.Context, gateway *node, minSnapshot uint64) (isIdle bool) {
+// followGateway applies batches until the stream ends. With a minSnapshot, it returns true at the head.
+func (f *streamFollower) followGateway(ctx context.Context, gateway *node, minSnapshot uint64) (isAtHead bool) {
 	position := "cursor=" + f.cursor
 	if f.cursor == "" {
 		position = fmt.Sprint("from=", f.last.FromKey)
@@ -99,7 +101,7 @@ func (f *streamFollower) followGateway(ctx context.Context, gateway *node, minSn
 	if response.StatusCode != http.StatusOK {
 		body = io.MultiReader(bytes.NewReader([]byte{0x1e}), body)
 	}
-	lines, mirror, hasBatch := bufio.NewReader(body), maps.Clone(f.rows), false
+	lines, mirror := bufio.NewReader(body), maps.Clone(f.rows)
 	for {
 		silence.Reset(followerSilenceTimeout)
 		line, err := lines.ReadBytes('\n')
@@ -114,15 +116,15 @@ func (f *streamFollower) followGateway(ctx context.Context, gateway *node, minSn
 		f.checkError(json.Unmarshal(line[1:], &marker))
 		switch marker.Status {
 		case http.StatusProcessing:
-			if hasBatch && minSnapshot != 0 {
-				return true
-			}
 		case http.StatusResetContent:
 			maps.DeleteFunc(mirror, func(key int, _ []byte) bool { return marker.From <= key && key < marker.To })
 		case http.StatusPartialContent:
-			f.rows, f.cursor, hasBatch = maps.Clone(mirror), marker.Cursor, true
+			f.rows, f.cursor = maps.Clone(mirror), marker.Cursor
 			f.last.Read = read{interval: interval{startedAt, f.getTime()}, Gateway: gateway.name, Snapshot: marker.Snapshot}
 			f.recordBatch(marker.NextKey)
+			if minSnapshot != 0 && (marker.GapEnd != nil || f.hasReachedEnd(gateway)) {
+				return true
+			}
 			if minSnapshot == 0 && f.random.IntN(20) == 0 {
 				sleepFor(ctx, 2*time.Second)
 			}
@@ -133,6 +135,14 @@ func (f *streamFollower) followGateway(ctx context.Context, gateway *node, minSn
 			return false
 		}
 	}
+}
+
+func (f *streamFollower) hasReachedEnd(gateway *node) bool {
+	var listing struct{ Chunks []listedChunk }
+	path := fmt.Sprint("/v1/datasets/events/chunks?allow_gaps=true&allow_stale=true&from=", f.last.ToKey)
+	var answer read
+	body := f.sendQuery(&answer, gateway, path)
+	return answer.Failure == "" && json.Unmarshal(body, &listing) == nil && len(listing.Chunks) == 0
 }
 
 func (f *streamFollower) recordBatch(nextKey int) {

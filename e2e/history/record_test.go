@@ -248,6 +248,8 @@ type history struct {
 	SpaceScans                   []spaceScan
 	Transfers                    []transfer
 	FeedReads                    []feedRead
+	FollowedBatches, LastBatches []followedBatch
+	RefusedCursors               []string
 	HolderListings               []holderListing
 	WholeCopies                  []wholeCopy
 	// StalledChanges describes each change that stayed pending for stallTimeout, without a fault or a download.
