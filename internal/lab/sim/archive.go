@@ -15,21 +15,32 @@ var errArchiveUnreachable = errors.New("the archive does not answer")
 
 // WriteArchive models a write as a PUT and a LIST of equal duration, and a poll as the LIST alone.
 func (p *schedulerProcess) WriteArchive(request *schedulercore.ArchiveRequest) {
-	s := p.s
+	p.executeArchiveRequest(request, nil, 0)
+}
+
+// executeArchiveRequest stores the records of an extension at once, and confirms them only after its predecessor, which
+// ends after predecessorDelay. predecessor is nil for any other request.
+func (p *schedulerProcess) executeArchiveRequest(
+	request, predecessor *schedulercore.ArchiveRequest, predecessorDelay time.Duration,
+) {
+	s, records := p.s, request.Records
+	if predecessor != nil {
+		records = records[predecessor.GetLastSequence()-request.ArchivedSequence:]
+	}
 	delay := s.scenario.ArchiveWriteTime/2 + s.drawRoundTrip(p.site, scenario.OriginSite)
 	if len(request.Records) > 0 {
 		delay *= 2
 	}
 	var sendTime time.Duration
-	for _, record := range request.Records {
+	for _, record := range records {
 		sendTime = max(sendTime, p.uplink.reserveMessage(record, 1, s.now))
 	}
-	storedAfter := delay/2 + sendTime
-	delay += sendTime
+	storedAfter := max(delay/2+sendTime, predecessorDelay+1)
+	delay = storedAfter + delay/2
 	var result schedulercore.ArchiveResult
 	switch {
 	case s.areSitesPartitioned(p.site, scenario.OriginSite):
-		result.Err, delay = errArchiveUnreachable, s.settings.SilenceTimeout()
+		result.Err, delay = errArchiveUnreachable, predecessorDelay+s.settings.SilenceTimeout()
 	case s.isArchiveDown():
 		result.Err = errArchiveUnreachable
 	default:
@@ -38,7 +49,12 @@ func (p *schedulerProcess) WriteArchive(request *schedulercore.ArchiveRequest) {
 		if request.URL == "" {
 			result.AdoptedURL, result.AdoptedSequence = archiveURL, request.GetLastSequence()
 		} else if len(request.Records) > 0 {
-			p.runAfter(storedAfter, func() { p.scheduler.ObserveStoredSegment(request.GetLastSequence(), p.readClock()) })
+			p.runAfter(storedAfter, func() {
+				p.scheduler.ObserveStoredSegment(request.GetLastSequence(), p.readClock())
+				if extension := p.scheduler.ExtendArchiveRequest(request, p.readClock()); extension != nil {
+					p.executeArchiveRequest(extension, request, delay-storedAfter)
+				}
+			})
 		}
 	}
 	p.runAfter(delay, func() {

@@ -11,6 +11,7 @@
 //  1. No object is replaced, so of two writers of one segment, one fails.
 //  2. A write counts only if its predecessor exists afterwards, and neither a floor nor a listing
 //     shows a later segment. Otherwise it may have filled a slot that a collection had emptied.
+//     The writer's own next segment may overlap that check, and counts only after this one.
 //  3. Only a seal changes the epoch. A writer of an earlier epoch can append nothing after it.
 //  4. Segments are collected in ascending order, and only below a floor. Seals and the head never
 //     are, nor are floors, whose indexes are consecutive. Release 0.4.0 collects without floors.

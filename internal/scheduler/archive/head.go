@@ -156,12 +156,12 @@ func (a *Archive) readLastSegment(ctx context.Context, end logEnd, confirmed *He
 }
 
 // isSegmentUncollected reports whether head has a companion that a collection of it would have deleted first:
-// its last predecessor that is no seal or, unless it is a seal itself, its head number.
+// its last confirmed predecessor that is no seal or, unless it is a seal itself, its head number.
 func (a *Archive) isSegmentUncollected(ctx context.Context, head *Head) bool {
 	if mark, err := a.readSmallObject(ctx, headDirectory, head.Number); err == nil && bytes.Equal(mark, head.Hash[:]) && !slices.Contains(head.Seals, head.Number) {
 		return true
 	}
-	first := head.Number - 1
+	first := head.getConfirmedNumber()
 	for slices.Contains(head.Seals, first) {
 		first--
 	}
@@ -185,16 +185,24 @@ func (a *Archive) checkHeadBelongsToStore(ctx context.Context, head *Head) error
 	if mark, err := a.readSmallObject(ctx, headDirectory, head.Number); err == nil && bytes.Equal(mark, head.Hash[:]) {
 		return nil
 	}
-	previous, err := a.readSegment(ctx, head.Number-1)
-	if err == nil {
-		err = checkLink(previous, head)
+	for segment := head; segment.Number > head.getConfirmedNumber(); {
+		previous, err := a.readSegment(ctx, segment.Number-1)
+		if err == nil {
+			err = checkLink(previous, segment)
+		}
+		switch {
+		case err == nil:
+			segment = previous
+		case head.Checkpoint.GetFirstSegment() == segment.Number:
+			return a.checkCheckpointExists(ctx, head)
+		case errors.Is(err, errMissingSegment):
+			return fmt.Errorf("%w: it is truncated before segment %d, or segment %d is missing",
+				ErrDamaged, segment.Number, segment.Number-1)
+		default:
+			return err
+		}
 	}
-	if err != nil && head.Checkpoint.GetFirstSegment() == head.Number {
-		return a.checkCheckpointExists(ctx, head)
-	} else if errors.Is(err, errMissingSegment) {
-		return fmt.Errorf("%w: it is truncated before segment %d, or segment %d is missing", ErrDamaged, head.Number, head.Number-1)
-	}
-	return err
+	return nil
 }
 
 // checkSegmentsExist reads those of numbers that listed omits, and returns ErrConflict if one is missing.
@@ -213,15 +221,19 @@ func (a *Archive) checkSegmentsExist(ctx context.Context, listed []uint64, numbe
 }
 
 // checkLogEnd returns ErrConflict unless the log ends at last, which is head or the successor that the
-// caller has just written. It returns the newest floor.
-func (a *Archive) checkLogEnd(ctx context.Context, head *Head, last uint64) (newest floor, err error) {
+// caller has just written. It returns the newest floor. waitForNext, if not nil, returns the result of the caller's
+// own write of the segment after last, which may then exist too.
+func (a *Archive) checkLogEnd(
+	ctx context.Context, head *Head, last uint64, waitForNext func() error,
+) (newest floor, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		first := max(head.Number, 1)
 		listed, err := a.listNumbers(ctx, logDirectory, first)
 		if err != nil {
 			return fmt.Errorf("list the segments: %w", err)
-		} else if getLast(listed) > last {
+		}
+		if end := getLast(listed); end > last && (end > last+1 || waitForNext == nil || waitForNext() != nil) {
 			return ErrConflict
 		}
 		return a.checkSegmentsExist(ctx, listed, first, last)

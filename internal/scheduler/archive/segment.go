@@ -45,6 +45,14 @@ func (h *Head) newSuccessor() *pb.ArchiveSegment {
 // getPreviousSequence returns the sequence before the segment's first record.
 func (h *Head) getPreviousSequence() uint64 { return h.LastSequence - uint64(len(h.Records)) }
 
+// getConfirmedNumber returns the last segment that the writer had confirmed before it wrote this one.
+func (h *Head) getConfirmedNumber() uint64 {
+	if h.OverlapsPredecessor {
+		return h.Number - 2
+	}
+	return h.Number - 1
+}
+
 func (h *Head) getStatement() []byte { return append([]byte(formatLine), h.Hash[:]...) }
 
 // encodedSegment is a segment with the content of its object.
@@ -60,24 +68,24 @@ func (a *Archive) appendSegment(ctx context.Context, previous *Head, segment *pb
 	if err != nil {
 		return nil, err
 	}
-	return a.appendEncodedSegment(ctx, previous, encoded, nil)
-}
-
-func (a *Archive) appendEncodedSegment(ctx context.Context, previous *Head, segment *encodedSegment, onStored func(sequence uint64)) (*Head, error) {
-	number := segment.head.Number
-	if err := a.createObject(ctx, logDirectory, formatNumber(number), segment.content); errors.Is(err, fs.ErrExist) {
-		return nil, ErrConflict
-	} else if err != nil {
-		return nil, fmt.Errorf("write segment %d: %w", number, err)
+	if err := a.storeSegment(ctx, encoded); err != nil {
+		return nil, err
 	}
-	if onStored != nil {
-		onStored(segment.head.LastSequence)
-	}
-	newest, err := a.checkLogEnd(ctx, previous, number)
+	newest, err := a.checkLogEnd(ctx, previous, segment.Number, nil)
 	if err != nil {
 		return nil, err
 	}
-	return segment.head.copyWithFloor(newest), nil
+	return encoded.head.copyWithFloor(newest), nil
+}
+
+func (a *Archive) storeSegment(ctx context.Context, segment *encodedSegment) error {
+	number := segment.head.Number
+	if err := a.createObject(ctx, logDirectory, formatNumber(number), segment.content); errors.Is(err, fs.ErrExist) {
+		return ErrConflict
+	} else if err != nil {
+		return fmt.Errorf("write segment %d: %w", number, err)
+	}
+	return nil
 }
 
 func (a *Archive) encodeSegment(segment *pb.ArchiveSegment) (*encodedSegment, error) {

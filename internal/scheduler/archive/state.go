@@ -27,6 +27,10 @@ type State struct {
 	Records          Records
 	// OnStored, if not nil, is called by Append with the last sequence of each segment that it has written and has yet to confirm.
 	OnStored func(sequence uint64)
+	// Extend, if not nil, is called once the last record is stored. It may return a state with further records, which
+	// replaces this one for the rest of the call. OnConfirmed then reports each segment before the last.
+	Extend      func() (extended State, isExtended bool)
+	OnConfirmed func(sequence uint64)
 }
 
 func (s State) getLastSequence() uint64 { return s.ArchivedSequence + uint64(s.Records.Len()) }

@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
@@ -41,8 +43,8 @@ type Writer struct {
 	isHeadCurrent atomic.Bool
 	// ignoresCondition is the result of the last RepeatProbe that had one.
 	ignoresCondition atomic.Bool
-	// unfinished is the last segment whose write has failed, or nil. It belongs to Append.
-	unfinished *encodedSegment
+	// unfinished holds the segments whose write has begun and is not confirmed, by number. It belongs to Append.
+	unfinished map[uint64]*encodedSegment
 	// pendingCheckpoint is complete, and is not yet named by a segment.
 	pendingCheckpoint atomic.Pointer[pb.ArchiveCheckpoint]
 	// These belong to the maintenance. resumedNumber is the first segment that an unfinished collection has left.
@@ -53,7 +55,8 @@ type Writer struct {
 // NewWriter does not contact the store.
 func (a *Archive) NewWriter() *Writer {
 	// With a fixed start, short terms would all read the same objects.
-	return &Writer{Archive: a, scrub: scrubProgress{nextIndex: uint64(rand.Uint32())}}
+	scrub := scrubProgress{nextIndex: uint64(rand.Uint32())}
+	return &Writer{Archive: a, scrub: scrub, unfinished: map[uint64]*encodedSegment{}}
 }
 
 // Append returns nil once the archive has every record of state, and its head was in state's epoch
@@ -64,7 +67,7 @@ func (w *Writer) Append(ctx context.Context, state State) error {
 	}
 	err := ErrConflict
 	for count := 0; count < maxConflictCount && errors.Is(err, ErrConflict); count++ {
-		err = w.appendRecords(ctx, state)
+		err = w.appendRecords(ctx, &state)
 		w.isHeadCurrent.Store(err == nil)
 	}
 	return w.addURL(err)
@@ -90,7 +93,7 @@ func (w *Writer) ConfirmHead(ctx context.Context, schedulers map[string]string) 
 }
 
 func (w *Writer) checkIsHead(ctx context.Context, head *Head) error {
-	newest, err := w.checkLogEnd(ctx, head, head.Number)
+	newest, err := w.checkLogEnd(ctx, head, head.Number, nil)
 	if err == nil && newest != head.floor {
 		w.head.CompareAndSwap(head, head.copyWithFloor(newest))
 	}
@@ -114,14 +117,16 @@ func (w *Writer) ReplaceContent(ctx context.Context, content CheckpointSource) e
 	return w.addURL(err)
 }
 
-func (w *Writer) appendRecords(ctx context.Context, state State) error {
-	isConfirmed := !w.isHeadCurrent.Load()
+// appendRecords replaces state by its extensions, because the archive may have their records after an error.
+func (w *Writer) appendRecords(ctx context.Context, state *State) error {
+	// A deposed leader can apply the ArchivedSequence of its successor before it steps down.
+	isConfirmed := !w.isHeadCurrent.Load() || w.head.Load().LastSequence < state.ArchivedSequence
 	if isConfirmed {
 		head, err := w.inspectHead(ctx, w.head.Load(), func(head *Head) error {
-			if err := w.reconcileHead(ctx, head, state); err != nil {
+			if err := w.reconcileHead(ctx, head, *state); err != nil {
 				return err
 			}
-			return w.checkMoveTarget(ctx, head, state)
+			return w.checkMoveTarget(ctx, head, *state)
 		})
 		if errors.Is(err, ErrNotFound) {
 			return fmt.Errorf("%w: it has no segments, expected records up to sequence %d", ErrDamaged, state.ArchivedSequence)
@@ -132,7 +137,7 @@ func (w *Writer) appendRecords(ctx context.Context, state State) error {
 	}
 	for {
 		head := w.head.Load()
-		segment, err := w.buildSegment(head, state)
+		segment, err := w.buildSegment(head, *state, false)
 		switch {
 		case err != nil:
 			return err
@@ -141,23 +146,68 @@ func (w *Writer) appendRecords(ctx context.Context, state State) error {
 		case segment == nil:
 			return w.checkIsHead(ctx, head)
 		}
-		if head, err = w.appendEncodedSegment(ctx, head, segment, state.OnStored); err != nil {
-			w.unfinished = segment
+		err = w.storeSegment(ctx, segment)
+		for err == nil && segment != nil {
+			segment, err = w.confirmSegment(ctx, segment, state)
+		}
+		if err != nil {
 			return err
 		}
-		w.head.Store(head)
-		w.unfinished, isConfirmed = nil, true
+		isConfirmed = true
 	}
 }
 
+// confirmSegment makes the stored successor of the head the new head. Meanwhile it stores the next segment, if
+// state has records for one, and returns it. So one write is in flight, and at most two segments are unconfirmed.
+func (w *Writer) confirmSegment(ctx context.Context, stored *encodedSegment, state *State) (*encodedSegment, error) {
+	if state.OnStored != nil {
+		state.OnStored(stored.head.LastSequence)
+	}
+	var waitForNext func() error
+	next := w.buildOverlappingSegment(stored.head, state)
+	if next != nil {
+		result := make(chan error, 1)
+		go func() { result <- w.storeSegment(ctx, next) }()
+		waitForNext = sync.OnceValue(func() error { return <-result })
+	}
+	newest, err := w.checkLogEnd(ctx, w.head.Load(), stored.head.Number, waitForNext)
+	if err == nil {
+		w.head.Store(stored.head.copyWithFloor(newest))
+		maps.DeleteFunc(w.unfinished, func(number uint64, _ *encodedSegment) bool { return number <= stored.head.Number })
+	}
+	if next == nil {
+		return nil, err
+	}
+	if err == nil && state.OnConfirmed != nil {
+		state.OnConfirmed(stored.head.LastSequence)
+	}
+	return next, cmp.Or(err, waitForNext())
+}
+
+// buildOverlappingSegment returns nil for a segment that cannot be built, whose error the caller then gets without overlap.
+func (w *Writer) buildOverlappingSegment(stored *Head, state *State) *encodedSegment {
+	if state.Extend == nil || w.ignoresCondition.Load() {
+		return nil
+	}
+	if stored.LastSequence == state.getLastSequence() {
+		extended, isExtended := state.Extend()
+		if !isExtended {
+			return nil
+		}
+		*state = extended
+	}
+	next, _ := w.buildSegment(stored, *state, true)
+	return next
+}
+
 // buildSegment returns nil if head lacks nothing.
-func (w *Writer) buildSegment(head *Head, state State) (*encodedSegment, error) {
+func (w *Writer) buildSegment(head *Head, state State, overlapsHead bool) (*encodedSegment, error) {
 	// Some stores let a delayed write replace its repetition, which is harmless only if both are equal.
-	if w.unfinished != nil && checkLink(head, w.unfinished.head) == nil {
-		return w.unfinished, nil
+	if unfinished := w.unfinished[head.Number+1]; unfinished != nil && checkLink(head, unfinished.head) == nil {
+		return unfinished, nil
 	}
 	segment := head.newSuccessor()
-	segment.Schedulers = state.Schedulers
+	segment.Schedulers, segment.OverlapsPredecessor = state.Schedulers, overlapsHead
 	size := 0
 	for ; segment.LastSequence < state.getLastSequence() && size < fullSegmentBytes; segment.LastSequence++ {
 		record, err := state.Records.Encode(int(segment.LastSequence - state.ArchivedSequence))
@@ -175,5 +225,10 @@ func (w *Writer) buildSegment(head *Head, state State) (*encodedSegment, error) 
 	if len(segment.Records) == 0 && segment.Checkpoint == head.Checkpoint && maps.Equal(segment.Schedulers, head.Schedulers) && head.MovedTo == "" {
 		return nil, nil
 	}
-	return w.encodeSegment(segment)
+	encoded, err := w.encodeSegment(segment)
+	if err != nil {
+		return nil, err
+	}
+	w.unfinished[segment.Number] = encoded
+	return encoded, nil
 }

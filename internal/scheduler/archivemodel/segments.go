@@ -70,6 +70,9 @@ type history struct {
 	epoch, slot       uint8
 	records, archived records
 	request           segment
+	// next is the write that overlaps the listing of request, if any. isNextStored means that it has succeeded.
+	next         segment
+	isNextStored bool
 }
 
 // delayedWrite is a request whose sender has timed out.
@@ -233,11 +236,19 @@ func (m segmentModel) visitWrites(current *segmentState, index uint8, step stepF
 			h.abandonWrite()
 		}
 	})
+	m.visitOverlappingWrites(current, index, step)
 	step("lists the segments", own.phase == written, func(s *segmentState, h *history) {
-		hasPredecessor, isHead := s.slots[h.slot-1].isPresent, m.readHead(s, h.slot) <= h.slot
-		if (hasPredecessor || m.omission == omitPredecessorRules) && (isHead || m.omission == omitSuccessorCheck) {
-			m.finishWrite(s, h)
-		} else {
+		headSlot, next, isNextStored := m.readHead(s, h.slot), h.next, h.isNextStored
+		hasPredecessor := s.slots[h.slot-1].isPresent
+		isHead := headSlot <= h.slot || isNextStored && headSlot == h.slot+1 && s.floor <= h.slot
+		if !hasPredecessor && m.omission != omitPredecessorRules || !isHead && m.omission != omitSuccessorCheck {
+			h.abandonWrite()
+			return
+		}
+		m.finishWrite(s, h)
+		if h.next, h.isNextStored = (segment{}), false; isNextStored {
+			h.phase, h.slot, h.request = written, h.slot+1, next
+		} else if next.isPresent {
 			h.abandonWrite()
 		}
 	})
@@ -253,7 +264,25 @@ func (m segmentModel) visitWrites(current *segmentState, index uint8, step stepF
 	})
 }
 
+// visitOverlappingWrites sends the next segment before the listing of the one that is written. The
+// searches with an omission do without it, which would triple their states.
+func (m segmentModel) visitOverlappingWrites(current *segmentState, index uint8, step stepFunc) {
+	own := current.histories[index]
+	canOverlap := own.phase == written && own.isServing && !own.next.isPresent && own.records != own.request.records &&
+		own.slot+1 < m.slotCount && m.omission == 0
+	next := segment{isPresent: true, epoch: own.epoch, writer: index, records: own.records}
+	step("writes the next segment", canOverlap, func(s *segmentState, h *history) {
+		h.next, h.isNextStored = next, !s.slots[h.slot+1].isPresent || m.omission == omitCondition
+		m.storeSegment(s, h.slot+1, next)
+	})
+	step("times out before its next segment arrives", canOverlap && current.faultCount < m.maxFaultCount,
+		func(s *segmentState, h *history) {
+			s.faultCount, s.delayed, h.next = s.faultCount+1, delayedWrite{h.slot + 1, next}, next
+		})
+}
+
 func (h *history) abandonWrite() {
+	h.next, h.isNextStored = segment{}, false
 	if h.phase, h.request = unsynchronized, (segment{}); !h.isServing {
 		*h = history{phase: stopped}
 	}

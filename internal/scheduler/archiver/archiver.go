@@ -5,6 +5,7 @@ package archiver
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -82,18 +83,16 @@ func (a *Archiver) WriteArchive(request *schedulercore.ArchiveRequest) {
 	}
 	session := a.session
 	a.process.Go(func() {
-		result := session.executeRequest(session.termContext, request)
+		call := &archiveCall{archiveSession: session, requests: []*schedulercore.ArchiveRequest{request}}
+		result := call.executeRequest(session.termContext, request)
 		if session.termContext.Err() == nil && !request.IsPoll {
 			session.observeResult(request, result)
 		}
-		a.driver.RunEvent(func(view driver.View) {
-			view.Core.FinishArchiveRequest(request, result, view.Now)
-			view.NotifyProgress()
-		})
+		call.finishRequests(result, math.MaxUint64)
 	})
 }
 
-func (s *archiveSession) executeRequest(ctx context.Context, request *schedulercore.ArchiveRequest) schedulercore.ArchiveResult {
+func (s *archiveCall) executeRequest(ctx context.Context, request *schedulercore.ArchiveRequest) schedulercore.ArchiveResult {
 	if request.IsPoll {
 		err := s.writer.ConfirmHead(ctx, s.process.GetSchedulerAddresses())
 		if errors.Is(err, archive.ErrConflict) {
@@ -110,18 +109,8 @@ func (s *archiveSession) executeRequest(ctx context.Context, request *schedulerc
 		s.writer = target.NewWriter()
 		view.Unlock()
 	}
-	state := archive.State{
-		ClusterID: request.ClusterID, Epoch: request.Epoch, History: s.process.Node.GetSealedHistoryID(), Schedulers: s.process.GetSchedulerAddresses(),
-		ArchivedSequence: request.ArchivedSequence, Records: Records(request.Records),
-	}
 	if s.writer.URL() == request.URL {
-		state.OnStored = func(sequence uint64) {
-			s.driver.RunEvent(func(view driver.View) {
-				view.Core.ObserveStoredSegment(sequence, view.Now)
-				view.NotifyProgress()
-			})
-		}
-		err := s.writer.Append(ctx, state)
+		err := s.writer.Append(ctx, s.buildExtensibleState(request))
 		if errors.Is(err, archive.ErrRecordTooLarge) {
 			checkpoint := s.driver.BeginCheckpoint()
 			defer checkpoint.Release()
@@ -131,6 +120,7 @@ func (s *archiveSession) executeRequest(ctx context.Context, request *schedulerc
 	}
 	checkpoint := s.driver.BeginCheckpoint()
 	defer checkpoint.Release()
+	state := s.buildState(request)
 	// A store that has only got another URL needs no pointer.
 	needsPointer := request.URL != "" && !s.writer.IsWrittenBy(ctx, state)
 	err := s.config.Locator.MoveArchive(ctx, request.URL, s.writer, state, checkpoint)

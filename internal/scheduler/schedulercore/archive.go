@@ -1,6 +1,7 @@
 package schedulercore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // This file decides when the leader writes to the archive. One write is in flight at a time,
-// and the next has every record that was committed meanwhile. An idle leader polls the head.
+// and the next, which may overlap its confirmation, has every record that was committed meanwhile. An idle leader polls the head.
 
 const (
 	// Above either limit, the API accepts no further effects.
@@ -63,7 +64,10 @@ type archiveProgress struct {
 	request      *ArchiveRequest
 	requestedAt  time.Duration
 	hasRequested bool
-	overlapping  overlappingPolls
+	// extension, unless nil, has followed request at extendedAt.
+	extension   *ArchiveRequest
+	extendedAt  time.Duration
+	overlapping overlappingPolls
 	// No request starts before retryAt.
 	writeAt, pollAt, retryAt, retryDelay time.Duration
 	// proposedURL suspends requests until its effect is committed.
@@ -142,7 +146,8 @@ func (c *Core) RequestArchiveWrite(sequence uint64, now time.Duration) {
 	if c.leader == nil || sequence <= c.GetArchivedSequence() {
 		return
 	}
-	if progress := &c.leader.archive; progress.request == nil || sequence > progress.request.GetLastSequence() {
+	progress := &c.leader.archive
+	if newest := cmp.Or(progress.extension, progress.request); newest == nil || sequence > newest.GetLastSequence() {
 		progress.writeAt = min(progress.writeAt, now)
 	}
 }
@@ -179,6 +184,25 @@ func (l *leader) sendDueArchiveRequest(now time.Duration) {
 	l.core.output.WriteArchive(progress.request)
 }
 
+// ExtendArchiveRequest takes a write whose records are stored and not yet confirmed. It returns the next write if that is
+// due, or nil. The driver finishes that one second, and only if the first succeeds.
+func (c *Core) ExtendArchiveRequest(request *ArchiveRequest, now time.Duration) *ArchiveRequest {
+	l := c.leader
+	if l == nil || l.archive.request != request || l.archive.extension != nil || now < l.archive.writeAt ||
+		request.GetLastSequence() == l.state.Catalog().Sequence() || request.URL != l.state.Catalog().ArchiveURL() {
+		return nil
+	}
+	if c.GetArchivedSequence() > request.GetLastSequence() {
+		// A successor has written further segments, and this leader has yet to step down.
+		return nil
+	}
+	progress, extension := &l.archive, new(*request)
+	extension.IsFirst, extension.ArchivedSequence, extension.Records = false, c.GetArchivedSequence(), l.listUnarchivedRecords()
+	progress.extension, progress.extendedAt = extension, now
+	progress.writeAt, progress.pollAt = timeline.Never, now+l.settings.HeartbeatInterval
+	return extension
+}
+
 // FinishArchiveRequest ignores a request of an earlier term, and a poll that a write has followed.
 func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResult, now time.Duration) {
 	l := c.leader
@@ -190,7 +214,8 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 		return
 	}
 	progress := &l.archive
-	progress.request, progress.failure = nil, result.Err
+	extension := progress.extension
+	progress.request, progress.extension, progress.failure = nil, nil, result.Err
 	if result.Err != nil {
 		progress.retryDelay = min(max(2*progress.retryDelay, firstArchiveRetryDelay), maxArchiveRetryDelay, l.settings.HeartbeatInterval)
 		progress.writeAt, progress.retryAt = now, now+progress.retryDelay
@@ -216,6 +241,9 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 	progress.unarchivedBytes = sumRecordBytes(l.listUnarchivedRecords())
 	progress.confirmedAt, progress.isConfirmed, l.fence.isArchivedRosterLost = progress.requestedAt, true, false
 	l.recordHeadRead(progress.requestedAt, now)
+	if extension != nil {
+		progress.request, progress.requestedAt = extension, progress.extendedAt
+	}
 	l.requestPublication(formerSequence, now)
 	c.ObserveStoredSegment(progress.sequence, now)
 }

@@ -83,3 +83,31 @@ func TestBacklogIsLimitedAndSharesOneWrite(t *testing.T) {
 	h.runFor(2 * time.Second)
 	assert.Empty(t, h.machine.State().UnarchivedRecords())
 }
+
+func TestExtensionOfAWriteCountsOnlyAfterIt(t *testing.T) {
+	for _, failure := range []error{nil, errors.New("the listing has failed")} {
+		h := newIdleHarness(t)
+		h.isArchiveStalled = true
+		h.commitNumber()
+		h.runFor(100 * time.Millisecond)
+		first := h.archiveRequest
+		require.Nil(t, h.core.ExtendArchiveRequest(first, h.now), "no further record exists")
+		h.commitNumber()
+		second := h.core.ExtendArchiveRequest(first, h.now)
+		require.Equal(t, first.GetLastSequence()+1, second.GetLastSequence())
+		h.commitNumber()
+		require.Nil(t, h.core.ExtendArchiveRequest(first, h.now))
+		require.Nil(t, h.core.ExtendArchiveRequest(second, h.now), "at most two writes are unconfirmed")
+
+		h.core.FinishArchiveRequest(first, schedulercore.ArchiveResult{Err: failure}, h.now)
+		h.core.FinishArchiveRequest(second, schedulercore.ArchiveResult{}, h.now)
+		if failure == nil {
+			assert.Equal(t, second.GetLastSequence(), h.core.GetArchivedSequence())
+		} else {
+			assert.Equal(t, first.ArchivedSequence, h.core.GetArchivedSequence())
+		}
+		h.archiveRequest, h.isArchiveStalled = nil, false
+		h.runFor(200 * time.Millisecond)
+		assert.Equal(t, second.GetLastSequence()+1, h.core.GetArchivedSequence())
+	}
+}

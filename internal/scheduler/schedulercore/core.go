@@ -46,7 +46,8 @@ type Output interface {
 	CloseStream(stream StreamID, reason error)
 	// The driver follows Probe with ProbeFinished, unless StepDown comes first.
 	Probe(probe Probe)
-	// The driver follows WriteArchive with FinishArchiveRequest, and may call ObserveStoredSegment in between.
+	// The driver follows WriteArchive with FinishArchiveRequest, and may call ObserveStoredSegment and
+	// ExtendArchiveRequest in between.
 	WriteArchive(request *ArchiveRequest)
 	Inspector
 }

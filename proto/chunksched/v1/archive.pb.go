@@ -115,9 +115,11 @@ type ArchiveSegment struct {
 	// The last move to this store. A segment of v0.4.0 drops it.
 	LastMove *ArchiveMove `protobuf:"bytes,561,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	// What a recovery would read of all segments so far: the bytes of their records, and a charge for each request.
-	LogCost       uint64 `protobuf:"varint,15,opt,name=log_cost,json=logCost,proto3" json:"log_cost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogCost uint64 `protobuf:"varint,15,opt,name=log_cost,json=logCost,proto3" json:"log_cost,omitempty"`
+	// Its write began before its predecessor was confirmed. The segment before that one was.
+	OverlapsPredecessor bool `protobuf:"varint,16,opt,name=overlaps_predecessor,json=overlapsPredecessor,proto3" json:"overlaps_predecessor,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ArchiveSegment) Reset() {
@@ -260,6 +262,13 @@ func (x *ArchiveSegment) GetLogCost() uint64 {
 		return x.LogCost
 	}
 	return 0
+}
+
+func (x *ArchiveSegment) GetOverlapsPredecessor() bool {
+	if x != nil {
+		return x.OverlapsPredecessor
+	}
+	return false
 }
 
 // ArchiveMove describes the catalog with which an archive has continued that of from_url.
@@ -411,7 +420,7 @@ const file_chunksched_v1_archive_proto_rawDesc = "" +
 	"\x14SignedArchiveSegment\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12%\n" +
-	"\x0eca_fingerprint\x18\x03 \x01(\fR\rcaFingerprint\"\x9e\x05\n" +
+	"\x0eca_fingerprint\x18\x03 \x01(\fR\rcaFingerprint\"\xd1\x05\n" +
 	"\x0eArchiveSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x1d\n" +
@@ -435,7 +444,8 @@ const file_chunksched_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18\x0e \x01(\tR\tmovedFrom\x128\n" +
 	"\tlast_move\x18\xb1\x04 \x01(\v2\x1a.chunksched.v1.ArchiveMoveR\blastMove\x12\x19\n" +
-	"\blog_cost\x18\x0f \x01(\x04R\alogCost\x1a=\n" +
+	"\blog_cost\x18\x0f \x01(\x04R\alogCost\x121\n" +
+	"\x14overlaps_predecessor\x18\x10 \x01(\bR\x13overlapsPredecessor\x1a=\n" +
 	"\x0fSchedulersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"^\n" +
