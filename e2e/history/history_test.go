@@ -3,6 +3,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"flag"
@@ -101,6 +102,9 @@ func (c *cluster) requireValidHistory() {
 		c.t.Errorf("%d violations of %q:\n%.3000s", len(messages), rule, strings.Join(messages[:min(3, len(messages))], "\n"))
 	}
 	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload, ruleWrongFeed, ruleWrongSnapshot, ruleWrongEngineAnswer}
+	if *binaryFlag == "" {
+		rules = append(rules, ruleWrongMirror, ruleStuckFollower)
+	}
 	if c.hasRewrites {
 		rules = append(rules, ruleWrongRange, ruleWrongParquet, ruleMixedTables, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, ruleStalledJoin, splitVersionCount, splitEngineReadCount)
 		assert.Positive(c.t, c.forgeryCount.Load(), "forged responses")
@@ -141,6 +145,12 @@ func (c *cluster) startReaders(random *rand.Rand) (stop func()) {
 	startReader(c.runFeedReader)
 	startReader(c.runSnapshotReader)
 	startReader(c.runFollower)
+	if bytes.Contains(c.requireCommand("query --help").stdout, []byte("--follow")) {
+		for index := range streamFollowerCount {
+			// A separate generator keeps the faults of each seed.
+			readers.Go(func() { c.runStreamFollower(ctx, rand.New(rand.NewPCG(*firstSeed, uint64(index))), index) })
+		}
+	}
 	if c.hasRewrites {
 		startReader(c.runParquetReader)
 		startReader(c.runTableReader)

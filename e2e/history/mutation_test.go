@@ -4,6 +4,7 @@ package history
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,6 +74,11 @@ func buildValidHistory() *history {
 	h.SnapshotReads = []snapshotRead{{h.Reads[0], 10, 10 * time.Second}}
 	h.FloorScans = []floorScan{{buildInterval(70), 1, floor, 0}}
 	h.FeedReads = []feedRead{{10, 20, []listedChunk{{End: slotKeys}}}}
+	mirror := h.Jobs[1].Chunks[0].buildKeyRows(1, slotKeys)
+	h.FollowedBatches = []followedBatch{{
+		keyRangeRead: keyRangeRead{Read: h.Reads[1], FromKey: 1, ToKey: slotKeys, Hash: hashBytes(mirror)}, IsLast: true,
+	}}
+	h.LastBatches = slices.Clone(h.FollowedBatches)
 	h.SpaceScans = []spaceScan{{UsedBytes: 1000, CapacityBytes: 1000}}
 	h.Transfers = []transfer{{"worker-1", 0, budgetBytesPerSecond}, {"worker-1", time.Second, budgetBytesPerSecond}, {"worker-1", 4 * time.Second, budgetBytesPerSecond}}
 	return h
@@ -193,6 +199,21 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"capacity is exceeded", ruleCapacity, func(h *history) { h.SpaceScans[0].UsedBytes++ }},
 		{"feed omits a correction", ruleWrongFeed, func(h *history) { h.FeedReads[0].Ranges = nil }},
 		{"feed lists a join", ruleWrongFeed, func(h *history) { h.FeedReads[0].Since = 20 }},
+		{"follower misses a correction", ruleWrongMirror, func(h *history) {
+			h.FollowedBatches[0].Hash = hashBytes(h.Jobs[0].Chunks[0].buildKeyRows(1, slotKeys))
+		}},
+		{"follower has a row twice", ruleWrongMirror, func(h *history) {
+			content := h.Jobs[1].Chunks[0]
+			h.FollowedBatches[0].Hash = hashBytes(append(content.buildKeyRows(1, 3), content.buildKeyRows(2, slotKeys)...))
+		}},
+		{"follower has a row above next_key", ruleWrongMirror, func(h *history) { h.FollowedBatches[0].ToKey-- }},
+		{"follower keeps deleted rows", ruleWrongMirror, func(h *history) {
+			h.addJob(50, 40, stateVisible).Chunks = nil
+			h.FollowedBatches[0].Read.Snapshot = 50
+		}},
+		{"follower stops below the head", ruleStuckFollower, func(h *history) { h.LastBatches[0].ToKey-- }},
+		{"follower cannot resume", ruleStuckFollower, func(h *history) { h.LastBatches[0].IsLast = false }},
+		{"cursor is refused", ruleRefusedCursor, func(h *history) { h.RefusedCursors = []string{"history_expired"} }},
 		{"change stalls", ruleStalledChange, func(h *history) { h.StalledChanges = []string{"queued"} }},
 		{"part is never deleted", rulePermanentPart, func(h *history) { h.RemainingParts = []string{"part"} }},
 	} {
