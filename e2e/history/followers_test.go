@@ -62,7 +62,7 @@ func (c *cluster) runStreamFollower(ctx context.Context, random *rand.Rand, inde
 		streamContext, cancel := context.WithTimeout(ctx, duration)
 		f.followGateway(streamContext, chooseElement(random, c.gateways), 0)
 		cancel()
-		if random.IntN(8) == 0 {
+		if index < streamFollowerCount/2 && random.IntN(8) == 0 {
 			// This can outlast the retention.
 			sleepFor(ctx, time.Duration(random.Int64N(int64(2*maxQueryDuration))))
 		}
