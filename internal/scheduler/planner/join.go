@@ -73,6 +73,15 @@ func (t *taskTable) isAwaitedJoin(version placement.Version) bool {
 	return t.State.HasEngines() && t.IsBuiltFromParts(version)
 }
 
+// getJoinTarget omits the extra replicas while engine queries wait for copies at two operators. All joining workers
+// share the uploads of the parts' holders, so the first copies would take as long as the last.
+func (t *taskTable) getJoinTarget(version placement.Version, c *replicaSummary) int {
+	if t.isAwaitedJoin(version) && len(listOperators(c.holders, c.drainingHolders)) < min(2, version.Floor()) {
+		return version.Floor()
+	}
+	return getTarget(version)
+}
+
 // findDrainingJoinOffer serves an awaited join that no usable worker can take, while its whole copies lack the two operators
 // of an engine query. It selects a draining worker with an unretired part, whose drain already waits for this chunk.
 func (s *selector) findDrainingJoinOffer(r *request, c *replicaSummary) (selected fleet.Offer) {

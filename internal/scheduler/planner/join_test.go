@@ -37,6 +37,19 @@ func TestRepeatedCorrectionsLeaveEachVersionWholeCopiesForEngines(t *testing.T) 
 	}
 }
 
+func TestExtraReplicasDelayNoJoinThatEnginesAwait(t *testing.T) {
+	h, version := newEngineHarness(t)
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: 4})
+	countCopies := func() int { return version.CountEligible(placement.Confirmed) + version.CountEligible(placement.Listed) }
+	for cycle := 0; countCopies() < version.Floor()+4; cycle++ {
+		require.Less(t, cycle, 200, "the extra replicas are missing")
+		if countCopies() < 2 {
+			require.LessOrEqual(t, countCopies()+version.CountEligible(placement.Assigned), version.Floor())
+		}
+		h.runWithDemand(1, 1, &pb.VersionReads{Version: version.ID(), ReadCount: 4000})
+	}
+}
+
 func TestJoinForEnginesEndsWhileDownloadsArePaused(t *testing.T) {
 	h, version := newEngineHarness(t)
 	h.SetSetting("pause_downloads", "true")

@@ -128,7 +128,7 @@ func (t *taskTable) getDeficit(task *task, c *replicaSummary, incoming []placeme
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
 	lacksOperators := len(listOperators(c.holders, incoming)) < floor
 	if version.HasParts() {
-		if t.IsBuiltFromParts(version) && (count < getTarget(version) || lacksOperators) {
+		if t.IsBuiltFromParts(version) && (count < t.getJoinTarget(version, c) || lacksOperators) {
 			return t.getJoinReason(version)
 		}
 		return priority.None
