@@ -32,6 +32,7 @@ func TestSmallScenarioKeepsEveryPromise(t *testing.T) {
 	for _, promise := range checker.Promises[:8] {
 		assert.NotNil(t, figures.Violations[promise], "%s was not checked", promise)
 	}
+	assert.NotNil(t, figures.Violations["P14"], "P14 was not checked")
 	// A run that observed nothing would be flawless too.
 	assert.Greater(t, float64(figures.Queries.Total), 0.9*s.Queries.Rate*(s.Duration+s.Settle).Seconds())
 	assert.Positive(t, figures.CorrectionSeconds.Count)

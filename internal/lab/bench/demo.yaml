@@ -12,6 +12,7 @@ datasets:
   - {name: history, chunks: 16, chunk_size: 500kB, replicas: 3}
 queries: {rate: 200/s, zipf: 1.0, long_fraction: 0.01, long_chunks: 8, long_duration: 2s}
 corrections: {rate: 1/s, zipf: 0.5}
+followers: {count: 2, newest: 16}
 events:
   - {at: 3s, action: crash_workers, count: 1, select: hottest}
   - {at: 7s, action: crash_schedulers, target: leader, duration: 3s}

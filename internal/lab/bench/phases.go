@@ -74,6 +74,7 @@ func (r *run) execute() (finishedAt time.Duration, err error) {
 	}
 	r.printProgress("sending %g queries/s and verifying every answer: %s of warmup, %s measured, %s to settle", s.Queries.Rate, s.Warmup, s.Duration, s.Settle)
 	queries.Go(func() { r.generator.Run(r.ctx, stopLoad) })
+	r.spawn(func(context.Context) error { return r.runFollowers(watchContext, cluster.client) })
 	workload, fleetEvents := r.listWorkloadSteps()
 	// Faults have a goroutine of their own, because some of them take time to inject.
 	r.spawn(func(ctx context.Context) error {

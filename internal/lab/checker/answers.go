@@ -20,7 +20,7 @@ func (q *query) describe() string {
 type queryLog struct {
 	gateways               map[string]*gatewayState
 	failures, wrongAnswers []query
-	unsent                 []Event
+	unsent, batches        []Event
 	warmupEnd              Time
 	// A gateway can serve a snapshot before the history shows it, and a version
 	// before the publisher has received the acknowledgement.
@@ -75,39 +75,43 @@ func (c *Checker) reportWrongAnswer(rule Rule, q *query, detail string) {
 	c.report(rule, q.finished, "%s: %s", q.describe(), detail)
 }
 
-// checkAnswer checks that the received objects are the snapshot's chunks of the
-// range, each once and in order. Visible chunks are disjoint, so it suffices
-// that the objects are visible and adjacent.
 func (c *Checker) checkAnswer(q query) {
+	if rule, detail := c.compareAnswer(q); detail != "" {
+		c.reportWrongAnswer(rule, &q, detail)
+	}
+}
+
+// compareAnswer returns no detail if the received objects are the snapshot's chunks of the range, each once
+// and in order, or if it has deferred the query. Visible chunks are disjoint, so it suffices
+// that the objects are visible and adjacent.
+func (c *Checker) compareAnswer(q query) (rule Rule, detail string) {
 	if q.Snapshot > c.getNewestNumber() {
 		c.awaitingSnapshot = append(c.awaitingSnapshot, q)
-		return
+		return Rule{}, ""
 	}
 	next := q.From
 	for index, id := range q.Objects {
 		object := c.objects[id]
 		if object == nil || object.dataset != q.Dataset {
-			c.reportWrongAnswer(ruleWrongVersion, &q, fmt.Sprintf("object %d was not submitted to this dataset", id))
-			return
+			return ruleWrongVersion, fmt.Sprintf("object %d was not submitted to this dataset", id)
 		}
 		if object.Start > next || object.End <= next || next >= q.To || (index > 0 && object.Start != next) {
-			c.reportWrongAnswer(ruleIncompleteAnswer, &q, fmt.Sprintf("object %d of [%d, %d) does not continue at key %d", id, object.Start, object.End, next))
-			return
+			return ruleIncompleteAnswer, fmt.Sprintf("object %d of [%d, %d) does not continue at key %d", id, object.Start, object.End, next)
 		}
 		version := c.findExpectedVersion(&q, object)
 		if c.objectsByVersion[version] == nil && !c.ended {
 			c.awaitingAck[version] = append(c.awaitingAck[version], q)
-			return
+			return Rule{}, ""
 		}
 		if !c.hasReceivedRows(version, object, &q) {
-			c.reportWrongAnswer(ruleWrongVersion, &q, fmt.Sprintf("received version %d (object %d), expected version %d", object.version, id, version))
-			return
+			return ruleWrongVersion, fmt.Sprintf("received version %d (object %d), expected version %d", object.version, id, version)
 		}
 		next = object.End
 	}
 	if next < q.To && (len(q.Objects) > 0 || !c.mayHaveNoRows(&q)) {
-		c.reportWrongAnswer(ruleIncompleteAnswer, &q, fmt.Sprintf("the answer ends at key %d", next))
+		return ruleIncompleteAnswer, fmt.Sprintf("the answer ends at key %d", next)
 	}
+	return Rule{}, ""
 }
 
 // mayHaveNoRows tells whether the range can lie between two rows of one chunk.

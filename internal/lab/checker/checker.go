@@ -1,4 +1,4 @@
-// Package checker checks a recorded history against the promises P1 to P11, and P13.
+// Package checker checks a recorded history against the promises P1 to P11, P13 and P14.
 //
 // It imports no other package of this module, so a bug in the checked code
 // cannot hide itself. Every rule uses only bounds that the history proves, such
@@ -63,6 +63,9 @@ func (c *Checker) Add(event Event) error {
 		return c.addAnswers(event.Answers, now)
 	case event.Query != nil:
 		c.addQuery(query{*event.Query, now})
+	case event.Batch != nil:
+		observations["followed_batches"]++
+		c.batches = append(c.batches, event)
 	case event.Unsent != nil:
 		c.unsent = append(c.unsent, event)
 	case event.Listing != nil:
@@ -116,6 +119,7 @@ func (c *Checker) Finish() (*Result, error) {
 	}
 	c.checkChanges()
 	c.checkRemainingAnswers()
+	c.checkFollowers()
 	c.checkGateways()
 	c.classifyFailures()
 	c.classifyUnsent()
@@ -144,6 +148,7 @@ func (c *Checker) countViolations() {
 		"P10": observations["forgery_faults"] > 0 && c.result.Queries.Total > 0,
 		"P11": c.isProgressCheckable(),
 		"P13": hasSnapshots && observations["lease_queries"] > 0,
+		"P14": hasSnapshots && observations["followed_batches"] > 0,
 	}
 	counts := map[string]int64{}
 	for _, at := range c.violationTimes {

@@ -127,7 +127,7 @@ var violatingHistories = []historyCase{
 }
 
 func TestViolatingHistoriesAreReported(t *testing.T) {
-	for _, testCase := range violatingHistories {
+	for _, testCase := range slices.Concat(violatingHistories, wrongMirrors) {
 		t.Run(testCase.name, func(t *testing.T) {
 			history := newValidHistory()
 			testCase.mutate(history)
@@ -150,7 +150,7 @@ func TestViolatingHistoriesAreReported(t *testing.T) {
 
 func TestEveryRuleHasAViolatingHistory(t *testing.T) {
 	tested := map[string]bool{}
-	for _, testCase := range slices.Concat(violatingHistories, splitHistories) {
+	for _, testCase := range slices.Concat(violatingHistories, splitHistories, wrongMirrors) {
 		tested[testCase.expected.Name] = true
 	}
 	delete(tested, "")
@@ -229,6 +229,7 @@ func TestValidHistoriesAreAccepted(t *testing.T) {
 			failure := h.addFailure()
 			failure.Time, failure.Query.Served = 32*second, Served{Gateway: "g2", Sent: 31 * second, Snapshot: 1, Stale: true}
 		},
+		"follower": func(h testHistory) { h.addFollower() },
 		"overload": func(h testHistory) {
 			h.addFailure().Query.Overloaded = true
 			h["w1"].Worker.QueryCapacity, h["w2"].Worker.QueryCapacity = 1, 1
@@ -258,7 +259,9 @@ func TestPromisesWithoutObservationsAreNull(t *testing.T) {
 	for promise, count := range (testHistory{}).check(t).Violations {
 		assert.Nil(t, count, promise)
 	}
-	for promise, count := range newValidHistory().check(t).Violations {
+	history := newValidHistory()
+	history.addFollower()
+	for promise, count := range history.check(t).Violations {
 		assert.Equal(t, promise == "P9" || promise == "P10", count == nil, promise)
 	}
 }
@@ -276,7 +279,7 @@ func TestMalformedHistoriesAreRefused(t *testing.T) {
 	const header = `{"chunksched_history":1,"cycle":1,"grace_window":1,"max_query_duration":1}` + "\n"
 	for input, expected := range map[string]string{
 		"":                                      "empty",
-		`{"chunksched_history":4}`:              "line 1: chunksched_history is 4",
+		`{"chunksched_history":5}`:              "line 1: chunksched_history is 5",
 		header:                                  "truncated",
 		header + `{"t":1,"other":{}}`:           "line 2: the event has no known kind",
 		header + `{"ack":{"key":"k"}}`:          `key "k" has no submission`,

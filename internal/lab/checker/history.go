@@ -4,7 +4,7 @@ import "time"
 
 // FormatVersion is the version of the history format that this package writes. Each
 // version only adds to the previous one, so it reads them all.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // Time is a monotonic time in microseconds since the start of a history, or a
 // difference of two such times.
@@ -47,6 +47,7 @@ type Event struct {
 	Listing    *Listing       `json:"listing,omitempty"`
 	Query      *Query         `json:"query,omitempty"`
 	Answers    *Answers       `json:"answers,omitempty"`
+	Batch      *Batch         `json:"batch,omitempty"`
 	Unsent     *Unsent        `json:"unsent,omitempty"`
 	Origin     *OriginRequest `json:"origin,omitempty"`
 	Peer       *PeerTransfer  `json:"peer,omitempty"`

@@ -45,6 +45,7 @@ var (
 	ruleForgedAnswer         = Rule{"P10", "forged_answer"}
 	ruleFailureByForger      = Rule{"P10", "failure_by_forger"}
 	ruleExpiredLease         = Rule{"P13", "expired_lease"}
+	ruleWrongMirror          = Rule{"P14", "wrong_mirror"}
 	ruleStalledChange        = Rule{"P11", "stalled_change"}
 	ruleStalledRepair        = Rule{"P11", "stalled_repair"}
 	ruleStalledJoin          = Rule{"P11", "stalled_join"}
@@ -55,7 +56,7 @@ var (
 )
 
 // Promises names the promises in order.
-var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11", "P13"}
+var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11", "P13", "P14"}
 
 // Example is one violation or avoidable failure.
 type Example struct {

@@ -36,6 +36,7 @@ var promiseSummaries = map[string]string{
 	"P10": "No worker can falsify a read, or fail one that another can serve.",
 	"P11": "Partial failures and churn postpone no work without limit.",
 	"P13": "Unless it opted out, a query starts on a snapshot of the last grace window.",
+	"P14": "A follower's mirror equals the snapshot that its marker names.",
 }
 
 type plot struct {

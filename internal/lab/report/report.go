@@ -19,7 +19,7 @@ import (
 )
 
 // Promises are the keys of Report.Violations.
-var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11", "P13"}
+var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11", "P13", "P14"}
 
 // Report is the result of a run. Durations are in seconds.
 type Report struct {

@@ -199,7 +199,7 @@ func TestOutputFormats(t *testing.T) {
 	require.NoError(t, err)
 	var object map[string]json.RawMessage
 	require.NoError(t, json.Unmarshal(encoded, &object))
-	assert.JSONEq(t, `{"P1":1,"P2":null,"P3":null,"P4":null,"P5":null,"P6":null,"P7":null,"P8":null,"P9":null,"P10":null,"P11":null,"P13":null}`, string(object["violations"]))
+	assert.JSONEq(t, `{"P1":1,"P2":null,"P3":null,"P4":null,"P5":null,"P6":null,"P7":null,"P8":null,"P9":null,"P10":null,"P11":null,"P13":null,"P14":null}`, string(object["violations"]))
 	assert.JSONEq(t, `{"count":0,"p50":0,"p99":0,"p999":0,"max":0}`, string(object["correction_seconds"]))
 	assert.JSONEq(t, `null`, string(object["move_amplification"]))
 	assert.JSONEq(t, `300`, string(object["retired_bytes_peak"]))

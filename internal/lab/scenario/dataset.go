@@ -77,7 +77,7 @@ func (s *Scenario) decodeDataset(node *yaml.Node) error {
 
 // validateDatasetNames checks the names outside of events.
 func (s *Scenario) validateDatasetNames() error {
-	names := []string{s.Corrections.Dataset, s.Appends.Dataset, s.Reorganizations.Dataset}
+	names := []string{s.Corrections.Dataset, s.Appends.Dataset, s.Reorganizations.Dataset, s.Followers.Dataset}
 	for _, class := range s.Queries.Mix {
 		names = append(names, class.Dataset)
 	}

@@ -25,6 +25,7 @@ const (
 	maxChunks         = 50_000_000
 	maxDatasets       = 10_000
 	maxNewestChunks   = 1000
+	maxFollowers      = 10_000
 	maxReplicas       = 16
 	maxTimelineEvents = 5_000_000
 )
@@ -68,7 +69,8 @@ func Parse(text []byte) (*Scenario, error) {
 		Config: map[string]string{}, Settings: settings.Default(),
 		Queries: Queries{ResponseSize: 4 << 10, Timeout: 10 * time.Second, LongChunks: 50},
 		Churn:   Churn{RestartDowntime: time.Minute}, Corrections: Corrections{ChangedFraction: 1},
-		Reorganizations: Reorganizations{Depth: 1}, datasetRanges: map[string]DatasetRange{},
+		Reorganizations: Reorganizations{Depth: 1}, Followers: Followers{NewestCount: 10},
+		datasetRanges: map[string]DatasetRange{},
 	}
 	if err := decodeMapping(root, "the scenario", s.bindKeys(), "duration", "workers", "datasets"); err != nil {
 		return nil, err
@@ -158,6 +160,11 @@ func (s *Scenario) bindKeys() map[string]decoder {
 			"rate":    bindRate(&s.Reorganizations.Rate),
 			"dataset": bindText(&s.Reorganizations.Dataset),
 			"depth":   bindInt(&s.Reorganizations.Depth, 1, maxNewestChunks),
+		}),
+		"followers": bindMapping("followers", map[string]decoder{
+			"count":   bindInt(&s.Followers.Count, 0, maxFollowers),
+			"dataset": bindText(&s.Followers.Dataset),
+			"newest":  bindInt(&s.Followers.NewestCount, 0, maxNewestChunks),
 		}),
 		"appends": bindMapping(
 			"appends",

@@ -53,6 +53,7 @@ type Scenario struct {
 	Corrections     Corrections
 	Appends         Appends
 	Reorganizations Reorganizations
+	Followers       Followers
 	// Events are as written in the file. BuildTimeline expands them.
 	Events []Event
 	// datasetRanges is by the name of a dataset or of a group.
@@ -130,6 +131,14 @@ type Reorganizations struct {
 	Dataset string
 	// Depth is the most chunks that one rewrites. Their count is log-uniform.
 	Depth int
+}
+
+// Followers describes the clients that follow the datasets of a group in turn. The simulator has none.
+type Followers struct {
+	Count   int
+	Dataset string
+	// NewestCount is how many of the initial chunks each one reads.
+	NewestCount int
 }
 
 // Action is the kind of an event.

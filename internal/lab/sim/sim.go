@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 	"weak"
 
@@ -107,7 +108,7 @@ func newSimulation(spec *scenario.Scenario, options Options) *simulation {
 	options.MaxQueries = cmp.Or(options.MaxQueries, defaultMaxQueries)
 	s := &simulation{
 		scenario: spec, settings: spec.Settings, options: options, random: spec.NewRandom("simulation"),
-		recorder: report.NewRecorder(spec, report.Promises), catalog: spec.NewCatalog(), fleet: spec.NewFleet(),
+		recorder: report.NewRecorder(spec, listCheckedPromises()), catalog: spec.NewCatalog(), fleet: spec.NewFleet(),
 		decodedUpdates: map[weak.Pointer[byte]]weak.Pointer[pb.GatewayUpdate]{},
 		parts:          partTable{numbers: map[objectRange]uint32{}},
 		network:        newNetwork(spec), measuredFrom: timeline.Never, workersByName: map[string]*workerHost{}, gatewaysByName: map[string]*gatewayHost{},
@@ -216,4 +217,9 @@ func (s *simulation) runTimeline(timeline []scenario.Event) {
 			s.runTimeline(timeline[1:])
 		})
 	}
+}
+
+// listCheckedPromises omits that of followed streams, which are no part of a core.
+func listCheckedPromises() []string {
+	return slices.DeleteFunc(slices.Clone(report.Promises), func(promise string) bool { return promise == "P14" })
 }

@@ -185,8 +185,8 @@ func (f *fanOut) readBlocks(lines *bufio.Reader, follower int) error {
 
 // gatewayUsage has totals since the gateway's start.
 type gatewayUsage struct {
-	cpuSeconds, scanCount, cacheMissCount, evictionCount float64
-	peakResidentBytes                                    uint64
+	cpuSeconds, scanCount, readCount, hedgeCount, evictionCount float64
+	peakResidentBytes                                           uint64
 }
 
 func (f *fanOut) measureGateway() (usage gatewayUsage, _ error) {
@@ -205,10 +205,11 @@ func (f *fanOut) measureGateway() (usage gatewayUsage, _ error) {
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
 	for series, value := range map[string]*float64{
-		"process_cpu_seconds_total":                           &usage.cpuSeconds,
-		"chunksched_gateway_follow_scans_total":               &usage.scanCount,
-		"chunksched_gateway_evicted_followers_total":          &usage.evictionCount,
-		`chunksched_gateway_cache_reads_total{result="miss"}`: &usage.cacheMissCount,
+		"process_cpu_seconds_total":                            &usage.cpuSeconds,
+		"chunksched_gateway_follow_scans_total":                &usage.scanCount,
+		"chunksched_gateway_evicted_followers_total":           &usage.evictionCount,
+		`chunksched_gateway_read_attempts_total{kind="first"}`: &usage.readCount,
+		`chunksched_gateway_read_attempts_total{kind="hedge"}`: &usage.hedgeCount,
 	} {
 		_, text, _ := strings.Cut(string(metrics), "\n"+series+" ")
 		if _, scanErr := fmt.Sscan(text, value); scanErr != nil && err == nil {
@@ -233,8 +234,9 @@ func (f *fanOut) printResult(before gatewayUsage, elapsed time.Duration) error {
 	fmt.Printf("%d followers with %d filters have the right rows of %d blocks\n",
 		f.followerCount, f.filterCount, f.blockCount)
 	fmt.Printf("  from the first follower to the last: %s\n", report.Summarize(spreads))
-	fmt.Printf("  for each block: %.2f reads from workers, %.1f scans\n",
-		(after.cacheMissCount-before.cacheMissCount)/blockCount, (after.scanCount-before.scanCount)/blockCount)
+	fmt.Printf("  for each block: %.2f reads from workers and %.2f hedges, %.1f scans\n",
+		(after.readCount-before.readCount)/blockCount, (after.hedgeCount-before.hedgeCount)/blockCount,
+		(after.scanCount-before.scanCount)/blockCount)
 	fmt.Printf("  gateway: %.2f processors, at most %d MB, %.0f stalled followers ended\n",
 		(after.cpuSeconds-before.cpuSeconds)/elapsed.Seconds(), after.peakResidentBytes/1e6, after.evictionCount)
 	return nil
