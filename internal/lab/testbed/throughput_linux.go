@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -32,6 +34,7 @@ type appendLoad struct {
 	datasetCount int64
 	duration     time.Duration
 	onlySubmits  bool
+	profilePath  string
 	nextKey      int64
 }
 
@@ -54,6 +57,7 @@ func newThroughputCommand() *cobra.Command {
 	rates := flags.Int64Slice("rates", []int64{200, 1000}, "appends per second, one `RATE,...` for each step")
 	flags.DurationVar(&load.duration, "duration", 20*time.Second, "the `DURATION` of each step")
 	flags.Int64Var(&load.datasetCount, "datasets", 100, "the `COUNT` of datasets")
+	flags.StringVar(&load.profilePath, "profile", "", "write the CPU profile of scheduler-1 in the last step to `FILE`")
 	flags.BoolVar(
 		&load.onlySubmits,
 		"submit",
@@ -124,6 +128,10 @@ func (l *appendLoad) runStep(ctx context.Context, rate int64) error {
 	defer cancel()
 	var result stepResult
 	var appends sync.WaitGroup
+	var profileErr error
+	if l.profilePath != "" {
+		appends.Go(func() { profileErr = l.saveProfile() })
+	}
 	startedAt := time.Now()
 	for index := range int64(float64(rate) * l.duration.Seconds()) {
 		key, scheduledAt := l.nextKey, startedAt.Add(time.Duration(index)*time.Second/time.Duration(rate))
@@ -159,7 +167,22 @@ func (l *appendLoad) runStep(ctx context.Context, rate int64) error {
 	if result.failureCount > 0 {
 		fmt.Printf("  %d refused or unserved; the first: %v\n", result.failureCount, result.firstFailure)
 	}
-	return errors.Join(usageErr, err, ctx.Err())
+	return errors.Join(usageErr, profileErr, err, ctx.Err())
+}
+
+// saveProfile lasts as long as a step.
+func (l *appendLoad) saveProfile() error {
+	address := l.inventory.Schedulers[0].GetMetricsAddress()
+	response, err := gatewayClient.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", address, l.duration.Seconds()))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	profile, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(l.profilePath, profile, 0o644)
 }
 
 // measureSchedulers returns the sum of their CPU times, and the largest resident size.

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 )
 
 const (
@@ -53,6 +54,35 @@ func (d *Driver) waitUntilDurable(ctx context.Context, sequence uint64, action s
 	return connect.Errorf(code, "%s has taken effect, but is not yet durable: %v; the leader keeps trying, and `chunksched status` shows the lag", action, err)
 }
 
+// archiveState is everything that ends the wait for a write. Hundreds of calls can wait, and
+// each of their commits would otherwise wake them all.
+type archiveState struct {
+	sequence             uint64
+	isFailing, isRefused bool
+	leadership           *consensus.Leadership
+}
+
+func (d *Driver) getArchiveState() archiveState {
+	return archiveState{
+		d.core.GetArchivedSequence(), d.core.GetArchiveFailure() != nil, d.core.CheckArchiveIsCurrent() != nil, d.leadership,
+	}
+}
+
+// watchArchiveProgress returns a channel that is closed once the archiveState has changed. It requires the mutex.
+func (d *Driver) watchArchiveProgress() <-chan struct{} {
+	if d.notifyArchiveProgress(); d.archiveProgress == nil {
+		d.archiveProgress, d.watchedArchive = make(chan struct{}), d.getArchiveState()
+	}
+	return d.archiveProgress
+}
+
+func (d *Driver) notifyArchiveProgress() {
+	if d.archiveProgress != nil && d.getArchiveState() != d.watchedArchive {
+		close(d.archiveProgress)
+		d.archiveProgress = nil
+	}
+}
+
 // waitForSequence also waits for a proof that the catalog is current, unless a write of this call is one.
 func (d *Driver) waitForSequence(ctx context.Context, sequence uint64) error {
 	startedAt, ticker := time.Now(), time.NewTicker(archiveFailureTimeout)
@@ -68,7 +98,7 @@ func (d *Driver) waitForSequence(ctx context.Context, sequence uint64) error {
 			}
 			if d.core.GetArchivedSequence() < sequence {
 				d.core.RequestArchiveWrite(sequence, view.Now)
-				progress, failure, isLeader = view.WatchProgress(), d.core.GetArchiveFailure(), d.leadership != nil
+				progress, failure, isLeader = d.watchArchiveProgress(), d.core.GetArchiveFailure(), d.leadership != nil
 				hasAwaitedWrite = true
 			} else if !hasAwaitedWrite {
 				if isProven, obstacle := d.core.RequestProof(startedAt.Sub(d.startTime), view.Now); !isProven {

@@ -54,6 +54,9 @@ type Driver struct {
 
 	// progress, if not nil, is closed at the next event that can advance a change.
 	progress chan struct{}
+	// archiveProgress, if not nil, is closed once the archiveState differs from watchedArchive.
+	archiveProgress chan struct{}
+	watchedArchive  archiveState
 
 	// hasProposedCycle is set by the current event; planDuration is the length of that event.
 	hasProposedCycle bool

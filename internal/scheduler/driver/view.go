@@ -62,6 +62,7 @@ func (v View) NotifyProgress() {
 		close(v.driver.progress)
 		v.driver.progress = nil
 	}
+	v.driver.notifyArchiveProgress()
 }
 
 // ReadLocal reads this scheduler's state, which may be stale, under the mutex.

@@ -51,8 +51,9 @@ func (p *Planner) listPartialTasks() (tasks []*task) {
 // split to a full step, which prices the parts of all such versions together.
 func (d *dispatcher) serveAheadOfQueue(task *task) {
 	reason := task.queuedAs
-	if reason != priority.SmallChange && reason != priority.Appends || d.isBacklogged[reason] ||
-		d.tasks.isSplittable(task) || !d.CanContinue() {
+	isAppend := task.change != nil && task.change.isAppend() && len(task.change.change.Adds()) == 1
+	isEligible := reason == priority.SmallChange || isAppend && reason == task.change.reason
+	if !isEligible || d.isBacklogged[reason] || d.tasks.isSplittable(task) || !d.CanContinue() {
 		return
 	}
 	if d.serveDemand(task, reason, 0) == demandEnded {

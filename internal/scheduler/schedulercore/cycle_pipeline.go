@@ -96,9 +96,21 @@ func (l *leader) runDuePartialCycle(now time.Duration) {
 
 // isUrgentDownload reports whether the worker is assigned the version for a small change or an append.
 func (l *leader) isUrgentDownload(worker placement.Worker, versionID uint64) bool {
-	replica := l.findDownload(worker, versionID)
-	return !replica.IsZero() && l.state.Version(versionID).Phase() == catalog.Pending &&
-		(replica.Reason() == pb.Reason_REASON_CHANGE || replica.Reason() == pb.Reason_REASON_APPENDS)
+	replica, version := l.findDownload(worker, versionID), l.state.Version(versionID)
+	if replica.IsZero() || version.Phase() != catalog.Pending {
+		return false
+	}
+	reason := getAwaitedReason(version, replica.Reason())
+	return reason == pb.Reason_REASON_CHANGE || reason == pb.Reason_REASON_APPENDS
+}
+
+// getAwaitedReason counts an append of one chunk as such, even if its backlog has the priority of a large change.
+func getAwaitedReason(version placement.Version, reason pb.Reason) pb.Reason {
+	if change := version.Change(); reason == pb.Reason_REASON_LARGE_CHANGE && !change.IsZero() &&
+		len(change.Adds()) == 1 && len(change.Removes()) == 0 {
+		return pb.Reason_REASON_APPENDS
+	}
+	return reason
 }
 
 // markConfirmable follows the acceptance of the worker's report.

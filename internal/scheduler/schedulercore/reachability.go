@@ -76,7 +76,8 @@ func (l *leader) getProbeLeadTime() time.Duration { return l.settings.SilenceTim
 func (l *leader) probeDestinations(step *planner.Step) {
 	for _, operation := range step.Operations {
 		if operation.GetKind() == placement.OpAssign {
-			l.probeAhead(l.workers.byName[l.state.Worker(operation.GetWorker()).Name()], operation.GetReason(), step.Now)
+			reason := getAwaitedReason(l.state.Version(operation.GetVersion()), operation.GetReason())
+			l.probeAhead(l.workers.byName[l.state.Worker(operation.GetWorker()).Name()], reason, step.Now)
 		}
 	}
 }

@@ -15,6 +15,10 @@ import (
 // one of each holder, and then one of each member of the committee.
 const reportsPerCycle, reportBurst = 10, 4
 
+// A report of up to maxShortReportEntries counts as 1/shortReportsPerReport, so that a stream of appends does not
+// wait for that rate. A backlog at the leader makes the reports long.
+const maxShortReportEntries, shortReportsPerReport = 16, 4
+
 // difference names a list of the report.
 type difference uint8
 
@@ -138,7 +142,11 @@ func (c *Core) sendReport(now time.Duration) {
 	}
 	if c.reporter.changed {
 		interval := c.settings.Cycle / reportsPerCycle
-		c.reporter.changed, c.reporter.allowedAt = false, max(c.reporter.allowedAt, now-(reportBurst-1)*interval)+interval
+		cost := interval
+		if len(report.Complete)+len(report.Absent)+len(report.Unknown)+len(report.Failures) <= maxShortReportEntries {
+			cost /= shortReportsPerReport
+		}
+		c.reporter.changed, c.reporter.allowedAt = false, max(c.reporter.allowedAt, now-(reportBurst-1)*interval)+cost
 		c.reporter.allowedAt = min(c.reporter.allowedAt, now+interval)
 	}
 	c.schedulePeriodicReport(now)
