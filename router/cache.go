@@ -43,17 +43,43 @@ func getValueKey(chunk *Chunk, name string) blockcache.ValueKey {
 	return blockcache.ValueKey{Version: chunk.Version, Root: chunk.Root, Name: name}
 }
 
+func getBlockKey(chunk *Chunk, target readTarget) blockcache.Key {
+	key := blockcache.Key{Root: chunk.Root, SHA256: chunk.SHA256, Size: chunk.Size}
+	if target.kind == kindRows {
+		key.KeyField = cmp.Or(target.keyField, rows.DefaultKeyField)
+	}
+	return key
+}
+
+// CachedRows has the fields Data, which nobody may modify, and WorkerName. Its method Release must be called.
+type CachedRows = blockcache.Hit
+
+// FindCachedRows is OpenRows without a copy or a wait. It returns false unless one block of the cache has the rows.
+// It is not for the queries of RunWithRestart.
+func (q *Query) FindCachedRows(chunk *Chunk, from, to int64) (hit CachedRows, isFound bool) {
+	// Until a chunk's parts are gone, openProven chooses which root proves its rows.
+	if q.cache == nil || from >= to || q.checkChunk(chunk) != nil || q.snapshot.RetainedParts(chunk) != nil ||
+		q.CheckDeadline() != nil {
+		return hit, false
+	}
+	key := getBlockKey(chunk, readTarget{kind: kindRows, keyField: q.snapshot.GetKeyField(chunk)})
+	if hit, isFound = q.cache.FindHit(key, from, to); isFound {
+		q.router.reads.addDemand(chunk.Version, gatewaycore.Demand{HitCount: 1})
+	}
+	return hit, isFound
+}
+
 // openBlocks opens bytes or rows that the root of chunk, which may be a part, proves.
 func (q *Query) openBlocks(ctx context.Context, chunk *Chunk, target readTarget) (answerStream, error) {
 	if q.cache == nil || target.from == target.to {
 		return q.openStream(ctx, chunk, target)
 	}
 	request := blockcache.Request{
-		Key:  blockcache.Key{Root: chunk.Root, SHA256: chunk.SHA256, Size: chunk.Size},
+		Key:  getBlockKey(chunk, target),
 		From: target.from, To: target.to, BytesPerKey: 1, Source: &blockSource{q, chunk, target},
 	}
 	if target.kind == kindRows {
-		request.Key.KeyField, request.BytesPerKey = cmp.Or(target.keyField, rows.DefaultKeyField), getBytesPerKey(chunk)
+		request.BytesPerKey = getBytesPerKey(chunk)
 	}
 	if chunk.Size <= maxWholeBlockSize && q.router.sharing.isHot(chunk, q.router.getTime()) {
 		request.Extent = getWholeRange(chunk, target)

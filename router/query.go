@@ -121,6 +121,14 @@ func (q *Query) IsStale() bool { return q.stale }
 // Deadline returns the query's start plus max_query_duration. Reads then fail with ErrQueryTimeout.
 func (q *Query) Deadline() time.Time { return q.router.startedAt.Add(q.deadline) }
 
+// CheckDeadline returns ErrQueryTimeout once Deadline has passed.
+func (q *Query) CheckDeadline() error {
+	if q.router.getTime() >= q.deadline {
+		return q.newTimeoutError()
+	}
+	return nil
+}
+
 func (q *Query) newReadRequest(chunk *Chunk) gatewaycore.ReadRequest {
 	return gatewaycore.ReadRequest{Snapshot: q.snapshot, Chunk: chunk, AsOf: q.asOf, Deadline: q.deadline, Seed: rand.Uint64(), Stale: q.stale}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
@@ -74,4 +75,26 @@ func TestNoCacheRequestReachesWorkers(t *testing.T) {
 	requireBody(t, g.getRows(0, 10), http.StatusOK, cluster.FormatAnswer(0, 10))
 	refusal := g.get(datasetPath+"/rows", "Cache-Control", "max-age=0, No-Cache")
 	requireProblem(t, refusal, http.StatusServiceUnavailable, "chunk_unavailable")
+}
+
+func TestShortPathOfHitsGivesTheSameAnswer(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	cluster.PutChunks(0, 1000, 2000)
+	config := cachingConfig
+	config.CORSOrigin = "*"
+	g := launchGateway(t, cluster, config).waitUntilCurrent()
+	require.Equal(t, http.StatusOK, g.getRows(0, 2000).status)
+	for _, keys := range [][2]string{
+		{"0", "1000"}, {"7", "8"}, {"990", "1010"}, {"5", "5"}, {"9", "5"}, {"-1", "5"}, {"1990", "2001"}, {"+1", "5"},
+	} {
+		for _, method := range []string{http.MethodGet, http.MethodHead} {
+			// Only the first order of the parameters takes the short path.
+			short := g.send(method, datasetPath+"/rows?from="+keys[0]+"&to="+keys[1], nil)
+			general := g.send(method, datasetPath+"/rows?to="+keys[1]+"&from="+keys[0], nil)
+			short.header.Del("Date")
+			general.header.Del("Date")
+			assert.Equal(t, general, short, "%s %v", method, keys)
+		}
+	}
 }

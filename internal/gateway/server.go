@@ -190,12 +190,9 @@ func (s *server) serveExchange(route endpoint, current *exchange) error {
 	}
 	s.queryCount.Add(1)
 	defer s.queryCount.Add(-1)
-	if err := current.parseParameters(route.parameters); err != nil {
-		return err
-	}
 	// The bytes of a version keep their ETag and their offsets.
 	current.isCompressible = route.name != "bytes"
-	if err := route.serve(current); err != nil {
+	if err := current.serveRoute(route); err != nil {
 		return err
 	}
 	if current.compressor != nil {

@@ -27,6 +27,7 @@ func WrapConn(connection net.Conn) net.Conn {
 	c := &conn{TCPConn: tcp, descriptor: descriptor}
 	c.reading.prepare(unix.SYS_RECVFROM, 0)
 	c.writing.prepare(unix.SYS_SENDTO, unix.MSG_NOSIGNAL)
+	c.pair.trySend = c.pair.sendOnce
 	return c
 }
 
@@ -34,6 +35,7 @@ type conn struct {
 	*net.TCPConn
 	descriptor       syscall.RawConn
 	reading, writing operation
+	pair             pairOperation
 }
 
 // operation holds the arguments and results of tryOnce, so that a call allocates no closure.
@@ -100,4 +102,41 @@ func (c *conn) Write(data []byte) (sentCount int, err error) {
 		sentCount += count
 	}
 	return sentCount, err
+}
+
+// pairOperation holds the arguments and the result of one sendmsg.
+type pairOperation struct {
+	trySend func(fd uintptr) bool
+	parts   [2][]byte
+	vectors [2]unix.Iovec
+	message unix.Msghdr
+	count   int
+}
+
+// sendOnce never waits, and leaves errors to the next Write.
+func (o *pairOperation) sendOnce(fd uintptr) bool {
+	for index, part := range o.parts {
+		annotateSend(fd, part)
+		o.vectors[index] = unix.Iovec{Base: &part[0], Len: uint64(len(part))}
+	}
+	o.message = unix.Msghdr{Iov: &o.vectors[0], Iovlen: uint64(len(o.vectors))}
+	const flags = unix.MSG_NOSIGNAL | unix.MSG_DONTWAIT
+	if count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&o.message)), flags); errno == 0 {
+		o.count = int(count)
+	}
+	return true
+}
+
+// TryWritePair sends as much of first and second as one call can without waiting, and returns that number of bytes.
+// The caller writes the rest. It counts as a Write.
+func (c *conn) TryWritePair(first, second []byte) (sentCount int) {
+	if len(first) == 0 || len(second) == 0 || len(first)+len(second) > maxSize {
+		return 0
+	}
+	o := &c.pair
+	o.parts = [2][]byte{first, second}
+	_ = c.descriptor.Write(o.trySend) // The next Write repeats an error.
+	sentCount = o.count
+	*o = pairOperation{trySend: o.trySend}
+	return sentCount
 }

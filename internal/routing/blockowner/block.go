@@ -50,11 +50,20 @@ type Block struct {
 
 // Content reads the verified bytes or rows of a block. It must be closed.
 type Content struct {
-	bytes.Reader
+	unread []byte
 	// WorkerID is the owner's claim.
 	WorkerID    uint32
 	account     memorybudget.Account
 	chargedSize int
+}
+
+// Read returns io.EOF with the last bytes, so that the cache makes one block of a short answer.
+func (c *Content) Read(buffer []byte) (int, error) {
+	count := copy(buffer, c.unread)
+	if c.unread = c.unread[count:]; len(c.unread) == 0 {
+		return count, io.EOF
+	}
+	return count, nil
 }
 
 // Close releases the memory. It always returns nil.
@@ -96,7 +105,7 @@ func (k Key) decodeAnswer(answer io.Reader, account memorybudget.Account) (conte
 		content.Close()
 		return nil, err
 	}
-	content.Reset(data)
+	content.unread = data
 	return content, nil
 }
 

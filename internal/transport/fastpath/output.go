@@ -74,7 +74,13 @@ func (b *outputBuffer) writeBody(c *connection, data []byte, isChunked bool) {
 		b.appendNumber("", int64(len(data)), 16, "\r\n")
 	}
 	isBuffered := len(b.unsent)+len(data) <= maxBufferedSize
-	if !isBuffered && (c.tlsState != nil || len(b.unsent) > 0) && len(data) <= socket.MaxBatchSize {
+	plain, canWritePair := c.socket.Conn.(interface{ TryWritePair(first, second []byte) int })
+	if canWritePair && !isBuffered && !isChunked && c.tlsState == nil && b.err == nil {
+		// This saves the batch's copy.
+		sentCount := plain.TryWritePair(b.unsent, data)
+		data = data[max(sentCount-len(b.unsent), 0):]
+		b.unsent = b.unsent[min(sentCount, len(b.unsent)):]
+	} else if !isBuffered && (c.tlsState != nil || len(b.unsent) > 0) && len(data) <= socket.MaxBatchSize {
 		c.socket.BeginBatch()
 		defer func() { b.recordError(c, c.socket.EndBatch()) }()
 	}
