@@ -142,7 +142,19 @@ func (q *Query) openReader(ctx context.Context, chunk *Chunk, target readTarget)
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{stream: stream}, nil
+	return workerStream{stream}, nil
+}
+
+// workerStream implements blockcache.Stream and blockcache.BufferedStream.
+type workerStream struct{ *replicaStream }
+
+func (s workerStream) WorkerName() string { return s.workerName }
+
+func (s workerStream) IsBuffered() bool { return s.transfer.attempt.isShort }
+
+func (s workerStream) Close() error {
+	s.closeStream()
+	return nil
 }
 
 // CanShare compares the versions, because a revert gives the same root other replicas.

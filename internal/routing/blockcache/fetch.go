@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
@@ -22,9 +21,6 @@ const (
 
 // errNoMemory makes the readers of a fetch continue without the cache.
 var errNoMemory = errors.New("the memory of the block cache is in use")
-
-// fetchBuffers also gets those of evicted blocks, so that a large read leaves no garbage.
-var fetchBuffers = sync.Pool{New: func() any { return new([maxBlockSize]byte) }}
 
 // fetch turns one Stream into blocks, on its own goroutine. It stays one block ahead of its fastest reader, and
 // ends when the last one leaves. A slower reader finds the blocks in the cache, or else starts another fetch.
@@ -75,7 +71,10 @@ func (c *Cache) startFetch(request *Request, needed keyRange) *fetch {
 	f.object.fetches, f.object.latestRange = append(f.object.fetches, f), fetched
 	var ctx context.Context
 	ctx, f.cancel = context.WithCancel(memorybudget.WithAccount(context.Background(), f))
-	go func() { f.finishFetch(f.transferBlocks(ctx)) }()
+	go func() {
+		growStack()
+		f.finishFetch(f.transferBlocks(ctx))
+	}()
 	return f
 }
 
@@ -99,12 +98,15 @@ func (f *fetch) transferBlocks(ctx context.Context) error {
 		return err
 	}
 	defer stream.Close()
-	f.cache.mutex.Lock()
-	f.isStarted = true
-	f.wakeReaders()
-	f.cache.mutex.Unlock()
+	// Otherwise the first block follows at once, and one wakeup serves for both.
+	if buffered, canTell := stream.(BufferedStream); !canTell || !buffered.IsBuffered() {
+		f.cache.mutex.Lock()
+		f.isStarted = true
+		f.wakeReaders()
+		f.cache.mutex.Unlock()
+	}
 
-	pending := getBuffer()
+	pending := getBuffer(maxBlockSize)
 	defer func() { recycleBuffer(pending) }()
 	for {
 		byteCount, err := stream.Read(pending[len(pending):min(cap(pending), len(pending)+maxBlockSize)])
@@ -171,25 +173,16 @@ func (f *fetch) cutBlock(pending *[]byte, size int) []byte {
 	buffer := *pending
 	isPooled := cap(buffer) == maxBlockSize
 	if isPooled && size < maxBlockSize*7/8 {
-		data := bytes.Clone(buffer[:size])
+		data := cloneBuffer(buffer[:size])
 		*pending = buffer[:copy(buffer, buffer[size:])]
 		return data
 	}
-	*pending = append(getBuffer(), buffer[size:]...)
+	*pending = append(getBuffer(maxBlockSize), buffer[size:]...)
 	if isPooled {
 		return buffer[:size]
 	}
 	f.TryResizeBuffer(cap(buffer)-maxBlockSize, 0)
-	return bytes.Clone(buffer[:size])
-}
-
-func getBuffer() []byte { return fetchBuffers.Get().(*[maxBlockSize]byte)[:0] }
-
-// recycleBuffer requires that nobody uses buffer again.
-func recycleBuffer(buffer []byte) {
-	if cap(buffer) == maxBlockSize {
-		fetchBuffers.Put((*[maxBlockSize]byte)(buffer[:maxBlockSize]))
-	}
+	return cloneBuffer(buffer[:size])
 }
 
 // addBlock takes ownership of data, which reaches from f.next to end.
@@ -211,7 +204,7 @@ func (f *fetch) addBlock(data []byte, end position, workerName string) error {
 	}
 	c.statistics.FetchedBytes += int64(len(data))
 	c.movePin(&f.newest, block)
-	f.next = end
+	f.next, f.isStarted = end, true
 	// That demand was for this block.
 	select {
 	case <-f.demand:

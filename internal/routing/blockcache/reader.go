@@ -15,6 +15,12 @@ type Stream interface {
 	WorkerName() string
 }
 
+// BufferedStream is an optional extension of Stream.
+type BufferedStream interface {
+	// IsBuffered reports whether the whole answer has arrived.
+	IsBuffered() bool
+}
+
 // Source is the access of one query to an object. Its methods are called concurrently, and only OpenStream may block.
 type Source interface {
 	// OpenStream returns once a worker answers. If isShared, the stream may outlast the query.
