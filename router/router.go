@@ -64,6 +64,8 @@ type Config struct {
 	MaxIdleConnections int
 	// CacheSize limits the memory for verified blocks, in bytes. Zero selects DefaultCacheSize, and NoCache none.
 	CacheSize int64
+	// LongRowCacheSize, if greater, replaces CacheSize while queries share a row that a smaller cache cannot hold.
+	LongRowCacheSize int64
 	// CacheListenAddress, if not empty, makes the router share hot blocks with the gateways of its site, and is the
 	// host:port on which it serves them. An empty host selects the interface that leads to the schedulers.
 	CacheListenAddress string
@@ -147,6 +149,7 @@ func New(config Config) (*Router, error) {
 	r := &Router{config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(), invalidProofLog: rate.Sometimes{Interval: time.Second}}
 	if config.CacheSize >= 0 {
 		r.cache = blockcache.New(cmp.Or(config.CacheSize, DefaultCacheSize))
+		r.cache.LongRowCapacity = config.LongRowCacheSize
 	}
 	r.suspension = newSuspensionDetector(r.startedAt)
 	var err error

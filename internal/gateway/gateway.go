@@ -188,6 +188,8 @@ func Run(ctx context.Context, config Config) error {
 		MaxIdleConnections: config.MaxIdleConnections, Site: config.Site, Registerer: registry, Logger: config.Logger,
 		RelayListenAddress: config.RelayListenAddress, RelayAdvertiseAddress: config.RelayAdvertiseAddress,
 		CacheSize: config.CacheSize, CacheListenAddress: config.CacheListenAddress,
+		// The readers of a long row would otherwise fill that share with their own copies.
+		LongRowCacheSize: int64(shares.buffers.Limit / 2),
 	})
 	if err != nil {
 		return err

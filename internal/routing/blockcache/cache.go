@@ -42,6 +42,10 @@ type Key struct {
 // It evicts like S3-FIFO. An entry starts in the probation queue, and moves to the protected queue only if it has
 // had a hit by the time that it reaches the front. So data that is read once displaces little.
 type Cache struct {
+	// LongRowCapacity, if greater, replaces the capacity while a fetch has a row that needs it. Otherwise each reader
+	// of that row needs its own request and buffer. Seven times the row's size suffice. It is set before the first use.
+	LongRowCapacity int64
+
 	capacity                   int64
 	returnedBytes, bypassCount atomic.Int64
 
@@ -52,7 +56,9 @@ type Cache struct {
 	// pinnedSize is the part of the queues that readers and fetches use. reservedSize is for the fetches' buffers.
 	pinnedSize, reservedSize int64
 	fetchCount               int64
-	statistics               Statistics
+	// longRowFetchCount counts the fetches with hasLongRow.
+	longRowFetchCount int
+	statistics        Statistics
 }
 
 // Statistics has totals since the start, and the current Size.
@@ -124,10 +130,14 @@ func (c *Cache) getSize() int64 { return c.probation.size + c.protected.size + c
 // tryFreeMemory evicts entries until size more bytes fit. It leaves half of the capacity to entries that are not in
 // use, so that slow readers cannot displace them, and fails otherwise.
 func (c *Cache) tryFreeMemory(size int64) bool {
-	if c.pinnedSize+c.reservedSize+size > c.capacity/2 {
+	capacity := c.capacity
+	if c.longRowFetchCount > 0 {
+		capacity = max(capacity, c.LongRowCapacity)
+	}
+	if c.pinnedSize+c.reservedSize+size > capacity/2 {
 		return false
 	}
-	for c.getSize()+size > c.capacity {
+	for c.getSize()+size > capacity {
 		queue := &c.protected
 		if c.probation.size >= c.capacity/probationDivisor || c.protected.size == 0 {
 			queue = &c.probation

@@ -16,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 )
 
 var errTimeout, errUnavailable = errors.New("timeout"), errors.New("unavailable")
@@ -361,4 +363,25 @@ func TestAdjacentSmallReadsAreCoalescedAndDistantOnesAreNot(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCrowdSharesRowThatExceedsTheCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 8 << 20
+		cache, o := New(capacity), &testObject{offsets: []int{0}, latency: time.Second}
+		cache.LongRowCapacity = 7 * rows.MaxLineSize
+		for key, paddingSize := range []int{10, rows.MaxLineSize - 100, 10} {
+			o.data = fmt.Appendf(o.data, `{"key":%d,"padding":"%s"}`+"\n", key, strings.Repeat("x", paddingSize))
+			o.offsets = append(o.offsets, len(o.data))
+		}
+		o.key = Key{Size: int64(len(o.data)), KeyField: "key"}
+		var readers sync.WaitGroup
+		for range 30 {
+			readers.Go(func() { assert.NoError(t, o.checkRange(t.Context(), cache, 0, 3, time.Hour)) })
+		}
+		readers.Wait()
+		requireIdle(t, cache)
+		assert.EqualValues(t, 1, o.openCount.Load())
+		assert.LessOrEqual(t, cache.GetStatistics().Size, int64(capacity))
+	})
 }

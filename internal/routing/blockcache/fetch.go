@@ -17,6 +17,8 @@ const (
 	fetchMemory = maxBlockSize + 96<<10
 	// maxShareDistance is the number of unneeded bytes for which a reader waits rather than start its own fetch.
 	maxShareDistance = 256 << 10
+	// A buffer of over 1/longRowDivisor of the capacity may not fit beside the two others of its row.
+	longRowDivisor = 8
 )
 
 // errNoMemory makes the readers of a fetch continue without the cache.
@@ -43,6 +45,8 @@ type fetch struct {
 	// newest is pinned while the fetch has readers, so that they find it.
 	newest       *entry
 	reservedSize int64
+	// hasLongRow lasts from a row that needs LongRowCapacity until the last reader has left.
+	hasLongRow bool
 	// isStarted means that a worker is answering. err is io.EOF after the last block.
 	isStarted bool
 	err       error
@@ -196,7 +200,7 @@ func (f *fetch) addBlock(data []byte, end position, workerName string) error {
 	}
 	if existing := f.object.findBlock(f.next); existing != nil && !existing.end.isBefore(end) {
 		block = existing
-	} else if c.tryFreeMemory(block.size) {
+	} else if f.tryFreeMemory(block.size) {
 		f.object.insertBlock(block)
 		c.probation.pushEntry(block)
 	} else {
@@ -223,6 +227,7 @@ func (f *fetch) finishFetch(err error) {
 	defer f.cache.mutex.Unlock()
 	f.cache.reservedSize -= f.reservedSize
 	f.err = err
+	f.cache.tryFreeMemory(0)
 	if f.isWidened {
 		f.removeReader()
 	}
@@ -235,7 +240,7 @@ func (f *fetch) ResizeBuffer(oldSize, newSize int) error {
 	growth := int64(newSize - oldSize)
 	f.cache.mutex.Lock()
 	defer f.cache.mutex.Unlock()
-	if growth > 0 && !f.cache.tryFreeMemory(growth) {
+	if growth > 0 && !f.tryFreeMemory(growth) {
 		return errNoMemory
 	}
 	f.reservedSize += growth
@@ -249,6 +254,16 @@ func (f *fetch) TryResizeBuffer(oldSize, newSize int) bool {
 }
 
 // The methods below require the mutex.
+
+// tryFreeMemory raises the capacity for a row that would take a notable part of it, but not for many short ones.
+func (f *fetch) tryFreeMemory(size int64) bool {
+	c := f.cache
+	if size > max(c.capacity/longRowDivisor, maxBlockSize+entryOverhead) && !f.hasLongRow && f.readerCount > 0 {
+		f.hasLongRow = true
+		c.longRowFetchCount++
+	}
+	return c.tryFreeMemory(size)
+}
 
 func (f *fetch) unlistFetch() {
 	f.object.fetches = slices.DeleteFunc(f.object.fetches, func(other *fetch) bool { return other == f })
@@ -276,4 +291,9 @@ func (f *fetch) removeReader() {
 	f.cancel()
 	f.cache.movePin(&f.newest, nil)
 	f.unlistFetch()
+	if f.hasLongRow {
+		f.hasLongRow = false
+		f.cache.longRowFetchCount--
+		f.cache.tryFreeMemory(0)
+	}
 }
