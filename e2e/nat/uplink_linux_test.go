@@ -9,20 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
-
-const noRefusalMessage = "the worker has refused no read"
 
 func TestSaturatedDirectWorkerRefusesReads(t *testing.T) {
 	runInHub(t, func(hub *host) { requireRefusalBySaturatedWorker(hub, false) })
 }
 
 func TestSaturatedRelayedWorkerRefusesReads(t *testing.T) {
-	if !isInHub {
-		testenv.ExpectFailure(t, noRefusalMessage)
-	}
 	runInHub(t, func(hub *host) { requireRefusalBySaturatedWorker(hub, true) })
 }
 
@@ -58,5 +51,5 @@ func requireRefusalBySaturatedWorker(hub *host, isRelayed bool) {
 	readers.Wait()
 	refusalCount := gateway.getMetric(`chunksched_gateway_read_outcomes_total{outcome="overloaded"}`)
 	hub.t.Logf("%.0f refusals", refusalCount)
-	require.Positive(hub.t, refusalCount, noRefusalMessage)
+	require.Positive(hub.t, refusalCount, "the worker has refused no read")
 }

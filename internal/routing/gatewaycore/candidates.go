@@ -169,7 +169,9 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 		if r.request.Size >= minLargeSize {
 			weight = r.selector.weighFinishTime(entry.worker.ID, r.request.Size, now)
 		}
-		entry.tier, weight = entryTier, weight*r.weighPath(entry)
+		if entry.tier = entryTier; r.request.IsConnected != nil && !r.request.IsConnected(entry.worker) {
+			weight *= unconnectedWeight
+		}
 		if r.attemptCount == 0 && entry.worker.ID == r.request.PreferredWorkerID && entry.worker.ID != 0 {
 			weight = preferredWeight
 		}

@@ -12,12 +12,8 @@ import (
 // This file decides when a read passes through other nodes. A worker that this gateway cannot reach
 // is tried last, and then by a detour. Probes take none, so it stays last until its own path works.
 
-const (
-	// relayedWeight gives a relayed replica its share once a direct one has nine attempts pending.
-	relayedWeight = 0.01
-	// A detour asks at most this many gateways, and two of one site.
-	maxForwarders, maxForwardersPerSite = 5, 2
-)
+// A detour asks at most this many gateways, and two of one site.
+const maxForwarders, maxForwardersPerSite = 5, 2
 
 // IsUnreachable reports whether the last dial or probe of the worker's own paths has failed.
 func (s *Selector) IsUnreachable(id uint32) bool {
@@ -30,20 +26,6 @@ func (s *Selector) IsUnreachable(id uint32) bool {
 // needsDetour is also true for a recovery's former holders, which have no ID and whose relays are unknown.
 func (r *Read) needsDetour(entry *candidate) bool {
 	return entry.tier >= tierUnhealthy && (entry.worker.ID == 0 || r.selector.IsUnreachable(entry.worker.ID))
-}
-
-// weighPath returns the factor of a candidate's weight for its handshake and its relay. Beside a
-// relayed candidate, a direct one is worth its handshake: it would otherwise never get a connection.
-func (r *Read) weighPath(entry *candidate) float64 {
-	isRelayed := func(other candidate) bool { return other.worker.IsRelayed() }
-	factor := 1.0
-	if entry.worker.IsRelayed() {
-		factor = relayedWeight
-	}
-	if r.request.IsConnected != nil && !r.request.IsConnected(entry.worker) && (factor < 1 || !slices.ContainsFunc(r.candidates, isRelayed)) {
-		factor *= unconnectedWeight
-	}
-	return factor
 }
 
 // SelectForwarders returns the relays that a gateway at site asks to dial the worker, in order. Those of third

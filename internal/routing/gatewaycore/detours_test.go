@@ -3,6 +3,7 @@ package gatewaycore_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -35,7 +36,7 @@ func TestReadTakesADetourOnlyWithoutAReachableReplica(t *testing.T) {
 	assert.Equal(t, gatewaycore.FirstAttempt, read.attempts[0].kind)
 }
 
-func TestReadsPreferADirectReplicaUntilItIsBusy(t *testing.T) {
+func TestRelayedReplicaIsAvoidedOnlyIfItIsSlower(t *testing.T) {
 	delta := &pb.SnapshotDelta{}
 	for _, id := range []uint32{1, 2} {
 		worker := newWorker(id, pb.Liveness_LIVENESS_ALIVE)
@@ -43,22 +44,21 @@ func TestReadsPreferADirectReplicaUntilItIsBusy(t *testing.T) {
 		delta.Workers = append(delta.Workers, worker)
 	}
 	fleet, _ := advanceSnapshot(t, buildFleet(t, 3, 1), delta)
-	selector := gatewaycore.NewSelector(fleet, "")
-	countDirectReads := func(isCancelled bool) (count int) {
-		for seed := range uint64(200) {
-			request, output := newRequest(fleet, seed), &readHarness{}
-			request.IsConnected = (*snapshot.Worker).IsRelayed
-			if read := selector.StartRead(request, output, 0); isCancelled {
-				read.Cancel()
-			}
-			if output.attempts[0].worker.ID == 3 {
+	countDirectReads := func(relayDelay time.Duration) (count int) {
+		selector := gatewaycore.NewSelector(fleet, "")
+		for seed := range uint64(300) {
+			read := startRead(selector, fleet, seed, time.Duration(seed)*time.Second/10)
+			if read.now += 10 * time.Millisecond; read.attempts[0].worker.IsRelayed() {
+				read.now += relayDelay
+			} else {
 				count++
 			}
+			read.finishLast(gatewaycore.Succeeded)
 		}
 		return count
 	}
-	assert.Greater(t, countDirectReads(true), 185)
-	assert.Less(t, countDirectReads(false), 170)
+	assert.InDelta(t, 100, countDirectReads(0), 30)
+	assert.Greater(t, countDirectReads(70*time.Millisecond), 200)
 }
 
 func TestForwardersOfThirdSitesComeFirst(t *testing.T) {

@@ -60,6 +60,10 @@ type tunnelStream struct {
 	tunnel *tunnelConn
 	// Of the writtenCount bytes that Write has queued, sentCount have reached the tunnel's socket.
 	writtenCount, sentCount atomic.Int64
+	// unqueuedCount is the rest of the running Write.
+	unqueuedCount atomic.Int64
+	// windowWait measures the calls of yamux, which block while the relay's window is full.
+	windowWait stopwatch
 	// wakeups has room for one value, which follows each change of isSent.
 	wakeups chan struct{}
 }
@@ -83,6 +87,50 @@ func (s *tunnelStream) isSent(byteCount int64) bool {
 
 func (s *tunnelStream) waitUntilSent(byteCount int64) {
 	socket.PollUntil(func() bool { return s.isSent(byteCount) })
+}
+
+// MeasureSendState is that of socket.Conn. Bytes count as acknowledged once they reach the tunnel's socket, which
+// takes only maxUnsentSize ahead of the link.
+func (s *tunnelStream) MeasureSendState() socket.SendState {
+	if _, isCounted := s.tunnel.streams.Load(s.inner.StreamID()); !isCounted || s.inner.Session().IsClosed() {
+		return socket.SendState{}
+	}
+	sentCount := s.sentCount.Load()
+	unsentSize := s.unqueuedCount.Load() + max(s.writtenCount.Load()-sentCount, 0)
+	return socket.SendState{
+		AcknowledgedSize: sentCount, UnsentSize: unsentSize, IsBusy: unsentSize > 0,
+		ReaderLimitedTime: s.windowWait.getTotal(),
+	}
+}
+
+// stopwatch sums intervals. It is safe for concurrent use.
+type stopwatch struct {
+	mutex sync.Mutex
+	total time.Duration
+	// startedAt is zero between intervals.
+	startedAt time.Time
+}
+
+func (w *stopwatch) startInterval() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.startedAt = time.Now()
+}
+
+func (w *stopwatch) endInterval() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.total, w.startedAt = w.total+time.Since(w.startedAt), time.Time{}
+}
+
+// getTotal includes a running interval.
+func (w *stopwatch) getTotal() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.startedAt.IsZero() {
+		return w.total
+	}
+	return w.total + time.Since(w.startedAt)
 }
 
 // WatchDelivery is that of socket.Conn. A stalled tunnel ends at its keep-alive timeout.

@@ -54,7 +54,9 @@ func (s *tunnelStream) Write(data []byte) (totalCount int, err error) {
 	sizer := &s.tunnel.sizer
 	sizer.writerCount.Add(1)
 	defer sizer.writerCount.Add(-1)
+	defer s.unqueuedCount.Store(0)
 	for totalCount < len(data) && err == nil {
+		s.unqueuedCount.Store(int64(len(data) - totalCount))
 		for !s.isSent(s.writtenCount.Load()) {
 			select {
 			case <-s.wakeups:
@@ -62,7 +64,9 @@ func (s *tunnelStream) Write(data []byte) (totalCount int, err error) {
 			}
 		}
 		var count int
+		s.windowWait.startInterval()
 		count, err = s.stream.Write(data[totalCount:min(len(data), totalCount+sizer.getPayloadSize(time.Now()))])
+		s.windowWait.endInterval()
 		s.writtenCount.Add(int64(count))
 		totalCount += count
 	}

@@ -31,6 +31,14 @@ func (c *Conn) WatchDelivery() (waitForDelivery func()) {
 	}
 }
 
+// MeasureSendState is the function of that name, also for a stream of a tunnel.
+func (c *Conn) MeasureSendState() SendState {
+	if multiplexed, ok := c.Conn.(interface{ MeasureSendState() SendState }); ok {
+		return multiplexed.MeasureSendState()
+	}
+	return MeasureSendState(c.Conn)
+}
+
 // SendState has the kernel's counters of the sending side of a connection.
 type SendState struct {
 	// AcknowledgedSize is a total. UnsentSize bytes have been written, and wait for their first transmission.

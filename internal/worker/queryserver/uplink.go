@@ -21,7 +21,7 @@ const (
 // uplinkMeter measures the uplink from the kernel's counters of the connections that have bytes to send. Without an
 // upload limit, a write returns at once, and the backlog is in their send queues.
 type uplinkMeter struct {
-	// measureSocket is socket.MeasureSendState, except in tests.
+	// measureSocket is socket.Conn.MeasureSendState, except in tests.
 	measureSocket func(*socket.Conn) socket.SendState
 	isSaturated   atomic.Bool
 
@@ -55,8 +55,7 @@ type sender struct {
 }
 
 func newUplinkMeter() *uplinkMeter {
-	measureSocket := func(connection *socket.Conn) socket.SendState { return socket.MeasureSendState(connection.Conn) }
-	return &uplinkMeter{measureSocket: measureSocket, senders: map[*socket.Conn]*sender{}}
+	return &uplinkMeter{measureSocket: (*socket.Conn).MeasureSendState, senders: map[*socket.Conn]*sender{}}
 }
 
 // recordWrite precedes the write of written.size bytes, after which unwrittenSize follow. connection may be nil.
@@ -151,7 +150,7 @@ func (m *uplinkMeter) hasUnsentBytes(gateway gatewayID) bool {
 	return false
 }
 
-// Uplink describes what the worker sends to gateways and peers, in bytes per second. It omits relayed connections.
+// Uplink describes what the worker sends to gateways and peers, in bytes per second.
 type Uplink struct {
 	// Rate is the mean of the last half second. Capacity is the upload limit, or else the highest recent rate.
 	Rate, Capacity float64
