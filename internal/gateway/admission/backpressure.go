@@ -68,12 +68,20 @@ func (b *backpressure) observeSleep(elapsed, cpuTime time.Duration) {
 	b.cpuShare += (share - b.cpuShare) * min(float64(elapsed)/float64(cpuShareInterval), 1)
 }
 
+func setRate(limiter *rate.Limiter, maxRate, share float64) {
+	limiter.SetLimit(rate.Limit(share * maxRate))
+	limiter.SetBurst(int(maxRate / 2))
+}
+
+// setStarvedRates replaces adjustRates for a starved process.
+func (b *backpressure) setStarvedRates(cpuShare float64) {
+	setRate(b.promptRefusals, starvedRefusalRate*cpuShare, 1)
+	setRate(b.delayedRefusals, delayedRefusalRate*cpuShare, 1)
+	setRate(b.connections, connectionRate, 1)
+}
+
 // adjustRates applies cpuShare to refusals, and lowers the rates of a gateway whose answers already free its connections often.
 func (b *backpressure) adjustRates(answersPerSecond float64) {
-	setRate := func(limiter *rate.Limiter, maxRate, share float64) {
-		limiter.SetLimit(rate.Limit(share * maxRate))
-		limiter.SetBurst(int(maxRate / 2))
-	}
 	getShare := func(processorCount float64) float64 {
 		return max(1-answersPerSecond/(promptRefusalRate*processorCount), minRateShare)
 	}

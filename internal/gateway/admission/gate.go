@@ -3,6 +3,8 @@
 //   - a concurrency limit that follows the length of the process's run queue;
 //   - a fair queue with a timeout, and a delay target for each client;
 //   - backpressure: refusals and new connections are rate-limited.
+//
+// All three tighten while the process gets only a small fraction of a processor.
 package admission
 
 import (
@@ -61,9 +63,12 @@ var ErrOverloaded = errors.New("the gateway could not start the query in time, b
 type Gate struct {
 	processorCount int
 	countRunnable  func() int
+	readCPUTime    func() time.Duration
 	backpressure   *backpressure
-	queueSlots     *httpserver.ClientLimit
-	queueLength    atomic.Int64
+	// starvation is used only by Run.
+	starvation  starvationDetector
+	queueSlots  *httpserver.ClientLimit
+	queueLength atomic.Int64
 	// yieldingCount is the part of the run queue that belongs to ClassLarge.
 	yieldingCount atomic.Int64
 	// queued wakes Run.
@@ -79,6 +84,7 @@ func NewGate(processorCount int, queueTimeout time.Duration) *Gate {
 	return &Gate{
 		processorCount: processorCount,
 		countRunnable:  countRunnableGoroutines,
+		readCPUTime:    runtimetuner.ReadCPUTime,
 		backpressure:   newBackpressure(processorCount),
 		queueSlots:     httpserver.NewClientLimit(maxQueueLength),
 		queued:         make(chan struct{}, 1),
@@ -193,17 +199,23 @@ func (g *Gate) Run(ctx context.Context, getQueryTimeout func() time.Duration) {
 
 func (g *Gate) adjustUntilSettled(ctx context.Context, getQueryTimeout func() time.Duration) {
 	expiredAt, answerCount := time.Now(), 0
-	sampledAt, sampledCPUTime := expiredAt, runtimetuner.ReadCPUTime()
+	sampledAt, sampledCPUTime := expiredAt, g.readCPUTime()
+	g.starvation.resetWindow()
 	for ctxtime.Sleep(ctx, sampleInterval) {
-		now, cpuTime := time.Now(), runtimetuner.ReadCPUTime()
+		now, cpuTime := time.Now(), g.readCPUTime()
 		g.backpressure.observeSleep(now.Sub(sampledAt), cpuTime-sampledCPUTime)
+		g.starvation.observeSleep(now.Sub(sampledAt), cpuTime-sampledCPUTime, now)
 		sampledAt, sampledCPUTime = now, cpuTime
 		answerCount += g.adjustLimits(g.countRunnable(), now)
 		elapsed := now.Sub(expiredAt)
 		if elapsed < expiryInterval {
 			continue
 		}
-		g.backpressure.adjustRates(float64(answerCount) / elapsed.Seconds())
+		if g.starvation.isStarved(now) {
+			g.backpressure.setStarvedRates(g.starvation.cpuShare)
+		} else {
+			g.backpressure.adjustRates(float64(answerCount) / elapsed.Seconds())
+		}
 		isSettled := g.refuseExpired(getQueryTimeout(), now)
 		if isSettled {
 			return
@@ -220,6 +232,7 @@ func (g *Gate) adjustLimits(runnableCount int, now time.Time) (answerCount int) 
 	runnableCounts := [classCount]int{ClassSmall: max(runnableCount-yieldingCount, 0), ClassLarge: yieldingCount}
 	for class, current := range g.limiters {
 		answerCount += current.limit.answerCount
+		current.setStarved(g.starvation.isStarved(now))
 		current.adjustLimit(runnableCounts[class], now)
 	}
 	return answerCount

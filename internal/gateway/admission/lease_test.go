@@ -5,12 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestOverloadLeavesTimeToRenewTheLease(t *testing.T) {
-	testenv.ExpectFailure(t, "the renewal outlasts the lease")
 	// On a twentieth of a processor, a goroutine runs for timeSlice. A renewal passes through renewalStepCount goroutines.
 	const timeSlice, renewalStepCount, lease = 100 * time.Millisecond, 4, 3 * time.Second
 	runSimulation(t, func(t *testing.T, s *simulation) {
@@ -21,6 +18,7 @@ func TestOverloadLeavesTimeToRenewTheLease(t *testing.T) {
 			s.pauseQuery(duration)
 			<-s.processor
 		}
+		s.starveGate(0.05, func() { runGoroutine(0) })
 		for range 100 {
 			s.queries.Go(func() {
 				for s.ctx.Err() == nil {

@@ -26,18 +26,34 @@ type limiter struct {
 	hasWritten atomic.Bool
 	// saturatedShare is a moving average over about delayTarget.
 	saturatedShare float64
+	// minLimit and runQueueTarget apply to limit unless isStarved.
+	minLimit, runQueueTarget int
+	isStarved                bool
 }
 
 func newLimiter(minLimit, runQueueTarget, processorCount int, queueTimeout time.Duration) *limiter {
 	return &limiter{
-		limit:   concurrencyLimit{minValue: float64(minLimit), value: float64(minLimit), runQueueTarget: float64(runQueueTarget)},
-		queue:   newFairQueue(processorCount),
-		maxWait: queueTimeout - expiryInterval,
+		limit:    concurrencyLimit{minValue: float64(minLimit), value: float64(minLimit), runQueueTarget: float64(runQueueTarget)},
+		queue:    newFairQueue(processorCount),
+		maxWait:  queueTimeout - expiryInterval,
+		minLimit: minLimit, runQueueTarget: runQueueTarget,
 	}
 }
 
+func (l *limiter) setStarved(isStarved bool) {
+	l.limit.minValue, l.limit.runQueueTarget = float64(l.minLimit), float64(l.runQueueTarget)
+	if isStarved {
+		l.limit.minValue, l.limit.runQueueTarget = starvedLimit, min(l.limit.runQueueTarget, starvedLimit)
+		if !l.isStarved {
+			// It falls by a quarter of the answers, which are few.
+			l.limit.value = starvedLimit
+		}
+	}
+	l.isStarved = isStarved
+}
+
 func (l *limiter) isSettled() bool {
-	return len(l.queue.byClient) == 0 && l.limit.value == l.limit.minValue
+	return !l.isStarved && len(l.queue.byClient) == 0 && l.limit.value == l.limit.minValue
 }
 
 // acquireOrEnqueue returns no waiter if the query is admitted or refused at once.
@@ -46,7 +62,7 @@ func (l *limiter) acquireOrEnqueue(client httpserver.Client, target Target, now 
 		l.limit.runningCount++
 		return nil, nil
 	}
-	isRefused := l.queue.tryRefuseArrival(client, overloadedLengthPerSlot*int(l.limit.minValue), now)
+	isRefused := l.queue.tryRefuseArrival(client, overloadedLengthPerSlot*l.minLimit, now)
 	if isRefused {
 		return nil, ErrOverloaded
 	}
@@ -88,6 +104,9 @@ func (l *limiter) adjustLimit(runnableCount int, now time.Time) {
 func (l *limiter) refuseExpired(queryTimeout time.Duration, now time.Time) {
 	if l.saturatedShare < minSaturatedShare {
 		l.queue.resetDetectors()
+	}
+	if l.isStarved {
+		l.queue.declareOverloads(starvedDelayTarget, now)
 	}
 	l.queue.refuseExpired(l.getMaxWait(queryTimeout, now), queryTimeout, l.limit.runningCount, now)
 	l.queue.overtaking = nil

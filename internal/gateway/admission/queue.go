@@ -176,6 +176,15 @@ func (q *fairQueue) resetDetectors() {
 	}
 }
 
+// declareOverloads treats each queue with a delay above maxDelay as overloaded, whether or not it grows.
+func (q *fairQueue) declareOverloads(maxDelay time.Duration, now time.Time) {
+	for _, owner := range q.byClient {
+		if owner.waiters.Len() > 0 && now.Sub(owner.getOldest().queuedAt) > maxDelay {
+			owner.detector.extendOverload(now)
+		}
+	}
+}
+
 // refuseExpired applies delayTarget to overloaded queues, and maxWait to the others.
 // A burst includes the runningCount admitted queries, since a falling limit lengthens the queue by up to as many.
 func (q *fairQueue) refuseExpired(maxWait, queryTimeout time.Duration, runningCount int, now time.Time) {

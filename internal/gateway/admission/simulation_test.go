@@ -30,6 +30,8 @@ type simulation struct {
 	// A test adds to runnableCount to simulate other work of the process.
 	runnableCount, runningCount atomic.Int64
 	queryTimeout                atomic.Int64
+	// awaitProcessor, unless nil, delays each sample of the gate.
+	awaitProcessor atomic.Pointer[func()]
 	// No worker answers before outageEnd.
 	outageEnd time.Time
 	queries   sync.WaitGroup
@@ -49,10 +51,23 @@ func runSimulationWithTimeout(t *testing.T, queueTimeout time.Duration, test fun
 		defer s.queries.Wait()
 		defer cancel()
 		s.queryTimeout.Store(int64(time.Minute))
-		s.gate.countRunnable = func() int { return int(s.runnableCount.Load()) }
+		s.gate.countRunnable = func() int {
+			if awaitProcessor := s.awaitProcessor.Load(); awaitProcessor != nil {
+				(*awaitProcessor)()
+			}
+			return int(s.runnableCount.Load())
+		}
 		go s.gate.Run(ctx, func() time.Duration { return time.Duration(s.queryTimeout.Load()) })
 		test(t, s)
 	})
+}
+
+// starveGate makes the gate's own goroutine wait as those of queries do, in a process that uses cpuShare of a
+// processor. It precedes the first query.
+func (s *simulation) starveGate(cpuShare float64, awaitProcessor func()) {
+	startedAt := time.Now()
+	s.gate.readCPUTime = func() time.Duration { return time.Duration(cpuShare * float64(time.Since(startedAt))) }
+	s.awaitProcessor.Store(&awaitProcessor)
 }
 
 // workload describes a kind of query, and records its results.

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -24,7 +25,10 @@ func (g *Generator) WatchSnapshots(ctx context.Context) {
 			watcher := &connection{gatewayClient: client}
 			defer watcher.close()
 			for minimum := uint64(0); ctx.Err() == nil; {
-				if served, err := watcher.fetchSnapshot(ctx, fmt.Sprint("?allow_stale=true&min_snapshot=", minimum)); err == nil {
+				served, err := watcher.fetchSnapshot(ctx, fmt.Sprint("?allow_stale=true&min_snapshot=", minimum))
+				// An overloaded gateway refuses a request after it has selected its snapshot, and names that.
+				problem, isProblem := errors.AsType[*problemError](err)
+				if err == nil || isProblem && problem.Code == "gateway_overloaded" && served.Snapshot >= max(minimum, 1) {
 					g.config.Log.Record(checker.Event{Served: &served})
 					g.config.OnSnapshot(index, served.Snapshot)
 					minimum = served.Snapshot + 1
