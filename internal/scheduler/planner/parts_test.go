@@ -379,3 +379,23 @@ func TestBacklogOfTheSchedulersReadsPreventsOnlyASplitWithoutStates(t *testing.T
 		assert.Equal(t, hasStates, version.HasParts())
 	}
 }
+
+// With distant holders, a join gets about half of its worker's budget.
+func TestJoinAtUnderHalfOfTheBudgetIsNoFault(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	const budget = chunkSize / 40
+	workers := h.addCurrentWorkers(60, "", 10*chunkSize, budget)
+	change, version := h.putWithParts(0)
+	h.runUntilVisible(30, change)
+	require.True(t, version.HasParts())
+	for _, worker := range workers {
+		h.bytesPerCycle[worker] = budget * 2 / 5
+	}
+	h.runUntil(150, func() bool {
+		for _, worker := range workers {
+			require.NotContains(t, h.planner.ExplainWorker(worker), "nothing was completed")
+		}
+		return !version.HasParts()
+	})
+}

@@ -37,7 +37,10 @@ type harness struct {
 	isPartitioned bool
 	proposals     []*pb.Command
 	probes        []schedulercore.Probe
-	workers       []*scriptedWorker
+	// stallsUnawaitedProbes leaves those probes without an answer, as a long queue does.
+	stallsUnawaitedProbes bool
+
+	workers []*scriptedWorker
 
 	// checks and audits hold the requests that the test has not answered.
 	checks     []objectcore.Check
@@ -185,7 +188,11 @@ func (h *harness) SendDeltas(stream schedulercore.StreamID, updates [][]byte) {
 
 func (h *harness) CloseStream(stream schedulercore.StreamID, reason error) { h.closed[stream] = reason }
 
-func (h *harness) Probe(probe schedulercore.Probe) { h.probes = append(h.probes, probe) }
+func (h *harness) Probe(probe schedulercore.Probe) {
+	if probe.IsAwaited || !h.stallsUnawaitedProbes {
+		h.probes = append(h.probes, probe)
+	}
+}
 
 func (h *harness) answerProbe(probe schedulercore.Probe) error {
 	for _, worker := range h.workers {

@@ -61,3 +61,21 @@ func TestNewCopyCountsOnlyAfterARecentProbe(t *testing.T) {
 		assert.Equal(t, !isUnreachable, hasFloor)
 	}
 }
+
+func TestChangeDoesNotWaitForAQueuedProbeOfItsWorker(t *testing.T) {
+	h := newHarness(t, 3)
+	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events", Replicas: 3}))
+	h.stallsUnawaitedProbes = true
+	// Each worker's periodic probe starts in this time.
+	h.runFor(2 * h.machine.State().Settings().RepairDelay)
+	chunk := placementtest.New(t, nil).NewChunk(0, 10, 100)
+	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
+	h.runFor(2 * time.Second)
+	version := h.machine.State().Version(h.machine.State().LastVersion())
+	require.Equal(t, 3, version.CountEligible(placement.Assigned))
+	for _, worker := range h.workers {
+		worker.findings.Complete = []uint64{version.ID()}
+	}
+	h.runFor(2 * time.Second)
+	assert.Equal(t, 3, version.CountEligible(placement.Confirmed)+version.CountEligible(placement.Listed))
+}

@@ -43,13 +43,15 @@ type Probe struct {
 	Target *pb.InspectWorkerRequest
 	// IsBackground means that the worker has another path, so that nothing waits for the result.
 	IsBackground bool
-	// IsAwaited means that a change may wait for the result, so that all schedulers should try at once.
+	// IsAwaited means that a change may wait for the result, so that it precedes other probes, and all schedulers
+	// try at once.
 	IsAwaited bool
 }
 
 // pathState is the leader's knowledge of the paths to one incarnation.
 type pathState struct {
-	isProbing [probeKindCount]bool
+	// An awaited probe does not wait for another one, which may be queued behind those of the whole fleet.
+	isProbing, isAwaitingProbe [probeKindCount]bool
 	// route replaces the committed one while hasNewRoute is set.
 	route       *pb.WorkerRoute
 	hasNewRoute bool
@@ -57,6 +59,13 @@ type pathState struct {
 	tunnels           []*pb.Relay
 	addressRetryAt    time.Duration
 	addressRetryCount int
+}
+
+func (s *pathState) getRunningFlag(probe Probe) *bool {
+	if probe.IsAwaited {
+		return &s.isAwaitingProbe[probe.Kind]
+	}
+	return &s.isProbing[probe.Kind]
 }
 
 func (t *workerTracker) getRoute() *pb.WorkerRoute {
@@ -136,9 +145,10 @@ func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
 }
 
 func (l *leader) startProbe(tracker *workerTracker, probe Probe) {
-	if isProbing := &tracker.reachability.isProbing[probe.Kind]; !*isProbing {
-		*isProbing, probe.Session, probe.Target.Name = true, tracker.worker.Session(), tracker.worker.Name()
-		probe.IsAwaited = tracker.reachability.isNextProbeAwaited && !probe.IsBackground
+	r := &tracker.reachability
+	probe.IsAwaited = r.isNextProbeAwaited && !probe.IsBackground
+	if isRunning := r.getRunningFlag(probe); !*isRunning && !r.isAwaitingProbe[probe.Kind] {
+		*isRunning, probe.Session, probe.Target.Name = true, tracker.worker.Session(), tracker.worker.Name()
 		l.core.output.Probe(probe)
 	}
 }
@@ -153,7 +163,7 @@ func (c *Core) ProbeFinished(probe Probe, err error, now time.Duration) {
 	if tracker == nil || tracker.session != probe.Session {
 		return
 	}
-	tracker.reachability.isProbing[probe.Kind] = false
+	*tracker.reachability.getRunningFlag(probe) = false
 	describeFailure := func(prefix string) string {
 		if err == nil {
 			return ""

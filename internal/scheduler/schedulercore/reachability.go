@@ -64,7 +64,8 @@ func (l *leader) probeAhead(tracker *workerTracker, reason pb.Reason, now time.D
 		return
 	}
 	if r := &tracker.reachability; now+leadTime >= r.validUntil && tracker.worker.IsReachable() {
-		r.periodicProbeAt, r.isNextProbeAwaited = now, true
+		// Last copies can occupy the whole fleet, so their probes would delay those of changes.
+		r.periodicProbeAt, r.isNextProbeAwaited = now, !nodeprotocol.Precedes(reason, pb.Reason_REASON_CHANGE)
 		l.probeWorker(tracker, now)
 		r.isNextProbeAwaited = false
 	}
@@ -85,6 +86,11 @@ func (l *leader) probeDestinations(step *planner.Step) {
 // probeForNewCopies follows a report, which may show complete or nearly complete downloads.
 func (l *leader) probeForNewCopies(tracker *workerTracker, report *pb.WorkerReport, now time.Duration) {
 	if tracker.awaitsProbe(now) {
+		for _, id := range report.GetComplete() {
+			if replica := l.findDownload(tracker.worker, id); !replica.IsZero() {
+				l.probeAhead(tracker, replica.Reason(), now)
+			}
+		}
 		l.probeWorker(tracker, now)
 	}
 	leadBytes := tracker.worker.Spec().GetDownloadBudget() * l.getProbeLeadTime().Seconds()

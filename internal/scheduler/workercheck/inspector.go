@@ -36,7 +36,7 @@ type Inspector struct {
 	workerDialer *workerdial.Dialer
 	audits       *prometheus.CounterVec
 
-	probeSlots, backgroundProbeSlots *semaphore.Weighted
+	probeSlots, backgroundProbeSlots, awaitedProbeSlots *semaphore.Weighted
 }
 
 // NewInspector registers its metric with owner.
@@ -44,6 +44,7 @@ func NewInspector(owner *process.Process, driver *driver.Driver, peers *peers.Cl
 	return &Inspector{
 		process: owner, driver: driver, peers: peers, handshakes: handshakes, workerDialer: dialer,
 		probeSlots: semaphore.NewWeighted(maxConcurrentProbes), backgroundProbeSlots: semaphore.NewWeighted(maxBackgroundProbes),
+		awaitedProbeSlots: semaphore.NewWeighted(maxAwaitedProbes),
 		audits: promauto.With(owner.Registry).NewCounterVec(prometheus.CounterOpts{
 			Name: process.MetricPrefix + "worker_audits_total",
 			Help: "Samples of proven reads that this scheduler has taken from accused or quarantined workers.",

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fathom-archive/chunksched/internal/base/hedge"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
@@ -18,6 +20,8 @@ const (
 	maxConcurrentProbes = 128
 	// Background probes mostly wait for their timeouts, so they have slots of their own.
 	maxBackgroundProbes = 32
+	// So have awaited ones: the start of a mass repair queues a probe of every worker. A chunk in parts needs up to 192.
+	maxAwaitedProbes    = 256
 	maxProbeHeaderBytes = 4 << 10
 	// peerProbeDelay exceeds the probe of a worker at this scheduler's site.
 	peerProbeDelay = 25 * time.Millisecond
@@ -27,10 +31,7 @@ const (
 // its period of leadership is dropped, as is the core's record of it.
 func (i *Inspector) Probe(probe schedulercore.Probe) {
 	view := i.driver.GetLockedView()
-	period, slots := view.Leadership, i.probeSlots
-	if probe.IsBackground {
-		slots = i.backgroundProbeSlots
-	}
+	period, slots := view.Leadership, i.selectProbeSlots(probe)
 	// The first failure of an incarnation is committed at once, so that the worker learns of a wrong address.
 	worker := view.State.WorkerByName(probe.Target.GetName())
 	isRepeated := worker.IsReachable() || worker.ProbeError() != ""
@@ -40,7 +41,7 @@ func (i *Inspector) Probe(probe schedulercore.Probe) {
 		}
 		var isCurrent bool
 		i.driver.WorkerQueue.RunEvent(func(view driver.View) { isCurrent = view.Leadership == period })
-		if !isCurrent || i.handshakes.WaitForWorkerDial(i.process.Context) != nil {
+		if !isCurrent || !probe.IsAwaited && i.handshakes.WaitForWorkerDial(i.process.Context) != nil {
 			slots.Release(1)
 			return
 		}
@@ -53,6 +54,16 @@ func (i *Inspector) Probe(probe schedulercore.Probe) {
 			i.driver.WorkerQueue.RunEvent(func(view driver.View) { view.Core.ProbeFinished(probe, err, view.Now) })
 		}
 	})
+}
+
+func (i *Inspector) selectProbeSlots(probe schedulercore.Probe) *semaphore.Weighted {
+	switch {
+	case probe.IsBackground:
+		return i.backgroundProbeSlots
+	case probe.IsAwaited:
+		return i.awaitedProbeSlots
+	}
+	return i.probeSlots
 }
 
 // raceProbes returns this scheduler's error, unless another one reaches the worker of an awaited probe. A probe

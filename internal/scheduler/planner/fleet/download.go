@@ -90,6 +90,16 @@ func (d *Download) getDuration(model *CostModel) float64 {
 	return model.GetDuration(float64(d.TransferSize), d.getRate())
 }
 
+// getAllowedDuration is how long the download may take on a healthy worker. Each part of a join has a new, possibly
+// distant holder, and occupies the budget during its handshakes and slow start; see journal/part-transfers.md.
+func (d *Download) getAllowedDuration(model *CostModel) float64 {
+	const maxJoinSlowdown = 2
+	if d.isJoin {
+		return maxJoinSlowdown * d.getDuration(model)
+	}
+	return d.getDuration(model)
+}
+
 // GetRemainingSeconds excludes the wait for the downloads that precede it.
 func (d *Download) GetRemainingSeconds(model *CostModel) float64 {
 	return max(d.getRemainingShare()*d.getDuration(model), model.overheadSeconds)

@@ -55,7 +55,7 @@ func (f *Fleet) updateOverrun(current *Node) {
 	allowedSeconds := f.GetTolerance() + current.delay.Seconds()
 	for index, entry := range current.Downloads {
 		if index == 0 || comparePriorities(current.Downloads[index-1], entry) != 0 {
-			allowedSeconds += entry.getDuration(&f.Model)
+			allowedSeconds += entry.getAllowedDuration(&f.Model)
 		}
 	}
 	h := &current.Health
