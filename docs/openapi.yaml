@@ -194,6 +194,8 @@ paths:
         - {name: limit, in: query, description: "End after this many rows, and the other rows of the last one's key.", schema: {type: integer, minimum: 1}}
         - {name: explain, in: query, description: "Run the query, and answer with what that took instead of the rows.", schema: {type: boolean, default: false}}
         - {name: format, in: query, description: "arrow gives an Arrow IPC stream, and needs Parquet.", schema: {type: string, enum: [jsonl, arrow], default: jsonl}}
+        - {name: follow, in: query, description: "Keep sending new and corrected rows, in batches with the markers of FollowMarker. It excludes to, limit, snapshot, explain and the format arrow.", schema: {type: boolean, default: false}}
+        - {name: cursor, in: query, description: "With follow, instead of from: resume after the marker with this cursor.", schema: {type: string}}
         - &progress
           name: Chunksched-Progress
           in: header
@@ -392,6 +394,7 @@ components:
         end: {type: [integer, "null"], format: int64}
         ranges: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/KeyRange"}}
         ranges_truncated: {type: boolean}
+        finalized_key: {$ref: "#/components/schemas/Key", description: No reorganization is expected below it. Absent if it was never set.}
         indexes: {type: object, description: The indexed fields of each table., additionalProperties: {type: array, items: {type: string}}}
     Explanation:
       type: object
@@ -429,8 +432,26 @@ components:
       properties:
         snapshot: {$ref: "#/components/schemas/Number"}
         since: {$ref: "#/components/schemas/Number"}
-        ranges: {type: array, items: {$ref: "#/components/schemas/KeyRange"}}
+        ranges:
+          type: array
+          items:
+            $ref: "#/components/schemas/KeyRange"
+            properties:
+              rows_unchanged: {type: boolean, description: "Only compactions have replaced its chunks. Absent if false."}
         next_cursor: {type: string}
+    FollowMarker:
+      description: The JSON object between the byte 0x1E and a line feed in a followed stream, unless that is a Problem.
+      type: object
+      required: [status]
+      properties:
+        status: {type: integer, enum: [102, 205, 206], description: "102 is a keep-alive, 205 voids the rows of earlier batches in [from, to), and 206 ends a batch."}
+        from: {$ref: "#/components/schemas/Key"}
+        to: {$ref: "#/components/schemas/Key"}
+        snapshot: {$ref: "#/components/schemas/Number"}
+        next_key: {$ref: "#/components/schemas/Key", description: The batches so far have exactly the selected rows of the snapshot below this key.}
+        finalized_key: {$ref: "#/components/schemas/Key"}
+        gap_end: {$ref: "#/components/schemas/Key", description: The end of the gap at next_key at which the stream waits.}
+        cursor: {type: string}
     SHA256: {type: string, pattern: "^[0-9a-f]{64}$"}
     Chunk:
       type: object
