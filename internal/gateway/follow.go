@@ -55,10 +55,14 @@ type followedStream struct {
 	// pinExpiry is the time from which no further segment is requested in the snapshot of query.
 	pinExpiry time.Time
 
-	silence *time.Timer
-	// segments and markers are reused by each batch.
-	segments []*segment
-	markers  []byte
+	// coding is nil for none.
+	coding     *blockCoding
+	codingName string
+	silence    *time.Timer
+	// These are reused by each batch. encodedRows has those of segments that are not empty.
+	segments    []*segment
+	encodedRows [][]byte
+	markers     []byte
 	// sendingSince is nil unless the stream holds rows while it writes. The hub reads it, and sets isEvicted.
 	sendingSince atomic.Pointer[time.Time]
 	isEvicted    atomic.Bool
@@ -87,6 +91,7 @@ func (q *rowsQuery) serveFollowedRows() error {
 		return err
 	}
 	defer leave()
+	s.selectCoding()
 	// nginx would otherwise hold a batch until its buffer is full.
 	s.writer.Header().Set("X-Accel-Buffering", "no")
 	s.keepAlive.interval = min(cmp.Or(s.keepAlive.interval, maxFollowSilence), maxFollowSilence)
@@ -94,7 +99,7 @@ func (q *rowsQuery) serveFollowedRows() error {
 	defer s.silence.Stop()
 	err = s.sendBatches()
 	if failure := convertError(err); s.headerSent && failure.Code != codeClientClosed && s.request.Context().Err() == nil {
-		_ = s.writeParts([]byte(problemSeparator), failure.encode()) // The abort follows in any case.
+		_ = s.writeMarker(append([]byte(problemSeparator), failure.encode()...)) // The abort follows in any case.
 	}
 	return err
 }
@@ -255,7 +260,7 @@ func (s *followedStream) awaitSignal(signal <-chan struct{}) error {
 		case <-s.request.Context().Done():
 			return newProblem(codeClientClosed, "the client closed the connection")
 		case <-s.silence.C:
-			if err := s.writeParts(followKeepAliveMarker); err != nil {
+			if err := s.writeMarker(followKeepAliveMarker); err != nil {
 				return err
 			}
 		}
@@ -306,7 +311,14 @@ func (s *followedStream) collectSegments(dataset *router.Dataset, plan batchPlan
 			if next.err != nil {
 				return 0, next.err
 			}
-			size, keys.Start = size+cap(next.rows), next.nextKey
+			encoded, err := s.selection.encodeSegment(next, s.coding)
+			if err != nil {
+				return 0, err
+			}
+			if len(encoded) > 0 {
+				s.encodedRows = append(s.encodedRows, encoded)
+			}
+			size, keys.Start = size+len(next.rows), next.nextKey
 		}
 	}
 	return plan.reachedKey, nil
@@ -317,26 +329,27 @@ func (s *followedStream) releaseSegments() {
 		s.selection.releaseSegment(held)
 	}
 	clear(s.segments)
-	s.segments = s.segments[:0]
+	clear(s.encodedRows)
+	s.segments, s.encodedRows = s.segments[:0], s.encodedRows[:0]
 }
 
 func (s *followedStream) writeBatch(voided []keyRange) error {
-	parts := make([][]byte, 1, 4)
+	var voids []byte
 	for _, keys := range voided {
-		parts[0] = fmt.Appendf(parts[0], `%s{"status":%d,"from":%d,"to":%d}`+"\n",
+		voids = fmt.Appendf(voids, `%s{"status":%d,"from":%d,"to":%d}`+"\n",
 			problemSeparator, http.StatusResetContent, keys.Start, keys.End)
 	}
-	for _, held := range s.segments {
-		if len(held.rows) > 0 {
-			parts = append(parts, held.rows)
-		}
-	}
-	if len(parts) > 1 {
+	if len(s.encodedRows) > 0 {
 		s.sendingSince.Store(new(time.Now()))
 		defer s.sendingSince.Store(nil)
 	}
 	s.markers = s.appendBatchEnd(s.markers[:0])
-	return s.writeParts(append(parts, s.markers)...)
+	parts := append(append(make([][]byte, 0, 4), s.coding.storeBlocks(voids)), s.encodedRows...)
+	return s.writeParts(append(parts, s.coding.storeBlocks(s.markers))...)
+}
+
+func (s *followedStream) writeMarker(marker []byte) error {
+	return s.writeParts(s.coding.storeBlocks(marker))
 }
 
 func (s *followedStream) appendBatchEnd(text []byte) []byte {
@@ -354,7 +367,11 @@ func (s *followedStream) appendBatchEnd(text []byte) []byte {
 // writeParts flushes after the last part. Only a lack of progress limits its duration.
 func (s *followedStream) writeParts(parts ...[]byte) error {
 	if !s.headerSent {
-		s.headerSent = true
+		if s.headerSent = true; s.coding != nil {
+			s.writer.Header().Set("Content-Encoding", s.codingName)
+			s.writer.Header().Set("Vary", "Accept-Encoding")
+			parts = slices.Concat([][]byte{s.coding.header}, parts)
+		}
 		s.writer.WriteHeader(s.status)
 	}
 	defer s.silence.Reset(s.keepAlive.interval)

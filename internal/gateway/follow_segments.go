@@ -70,7 +70,10 @@ type segment struct {
 	err       error
 	// requested is closed for the first follower.
 	requested chan struct{}
-	// cap(rows) is reserved in scopes.
+	// encodings has rows in the codings that followers have needed.
+	encodingMutex sync.Mutex
+	encodings     map[*blockCoding][]byte
+	// The capacity of rows and of each encoding is reserved in scopes.
 	scopes []memorybudget.Scope
 
 	// These require selection.mutex.
@@ -108,7 +111,11 @@ func (s *selection) releaseSegment(released *segment) {
 	defer s.mutex.Unlock()
 	if released.referenceCount--; released.referenceCount == 0 {
 		s.forgetSegment(released)
-		s.server.memory.RemoveBytes(released.scopes, cap(released.rows))
+		size := cap(released.rows)
+		for _, encoded := range released.encodings {
+			size += cap(encoded)
+		}
+		s.server.memory.RemoveBytes(released.scopes, size)
 	}
 }
 

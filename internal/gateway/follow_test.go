@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -36,9 +38,10 @@ type wireBatch struct {
 }
 
 type wireStream struct {
-	t              testing.TB
-	lines          *bufio.Reader
-	keepAliveCount int
+	t        testing.TB
+	lines    *bufio.Reader
+	coding   string
+	received bytes.Buffer
 }
 
 // follow sends a POST if body is not empty. headers has names and values in turn.
@@ -60,7 +63,17 @@ func (g *testGateway) follow(parameters, body string, headers ...string) *wireSt
 		document, _ := io.ReadAll(response.Body)
 		require.FailNow(g.t, "the stream is refused", "%s", document)
 	}
-	return &wireStream{t: g.t, lines: bufio.NewReader(response.Body)}
+	stream := &wireStream{t: g.t, coding: response.Header.Get("Content-Encoding")}
+	content := io.TeeReader(response.Body, &stream.received)
+	switch stream.coding {
+	case "gzip":
+		content, err = gzip.NewReader(content)
+	case "zstd":
+		content, err = zstd.NewReader(content, zstd.WithDecoderConcurrency(1))
+	}
+	require.NoError(g.t, err)
+	stream.lines = bufio.NewReader(content)
+	return stream
 }
 
 func (s *wireStream) readBatch() (batch wireBatch) {
@@ -77,7 +90,6 @@ func (s *wireStream) readBatch() (batch wireBatch) {
 		require.NoError(s.t, json.Unmarshal(line[1:], &void))
 		switch batch.Status {
 		case http.StatusProcessing:
-			s.keepAliveCount++
 		case http.StatusResetContent:
 			require.Empty(s.t, batch.rows, "rows before a void")
 			batch.voided = append(batch.voided, [2]int64{void.From, void.To})
@@ -126,6 +138,26 @@ func TestFollowerGetsEachKindOfChange(t *testing.T) {
 	stream.requireBatch(cluster.PutChunks(6, 8), 16, formatRows(9, 6, 8), [2]int64{6, 8})
 	stream.requireBatch(cluster.DeleteChunks(12, 16), 8, nil, [2]int64{8, 16})
 	stream.requireBatch(cluster.DeleteChunks(6, 8), 5, nil, [2]int64{5, 8})
+}
+
+func TestCompressedStreamDeliversEachBatchAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, coding := range []string{"gzip", "zstd"} {
+		cluster := fakecluster.New(t, nil)
+		number := cluster.PutChunks(0, 10_000)
+		g := startGateway(t, cluster)
+		stream := g.follow("from=0", "", "Accept-Encoding", coding+", identity;q=0.5", "Chunksched-Keep-Alive", "100")
+		require.Equal(t, coding, stream.coding)
+		stream.requireBatch(number, 10_000, fakecluster.FormatRows(1, 0, 10_000))
+		assert.Less(t, stream.received.Len(), 10_000*fakecluster.RowSize/4)
+		marker, err := stream.lines.ReadString('\n')
+		require.NoError(t, err)
+		require.Contains(t, marker, "102")
+		stream.requireBatch(cluster.PutChunks(10_000, 10_001), 10_001, fakecluster.FormatRows(2, 10_000, 10_001))
+		stream.requireBatch(cluster.Reorganize(0, 100), 100, fakecluster.FormatRows(3, 0, 100), [2]int64{0, 10_001})
+		g.stop()
+		assert.Equal(t, "not_ready", stream.readBatch().Code)
+	}
 }
 
 func TestFollowerWaitsAtAGapThatWasNeverFilled(t *testing.T) {

@@ -185,8 +185,8 @@ func (f *fanOut) readBlocks(lines *bufio.Reader, follower int) error {
 
 // gatewayUsage has totals since the gateway's start.
 type gatewayUsage struct {
-	cpuSeconds, scanCount, readCount, hedgeCount, evictionCount float64
-	peakResidentBytes                                           uint64
+	cpuSeconds, scanCount, readCount, hedgeCount, evictionCount, retransmissionCount float64
+	peakResidentBytes                                                                uint64
 }
 
 func (f *fanOut) measureGateway() (usage gatewayUsage, _ error) {
@@ -198,6 +198,11 @@ func (f *fanOut) measureGateway() (usage gatewayUsage, _ error) {
 	if err != nil {
 		return usage, err
 	}
+	counters, err := process.Snmp()
+	if err != nil {
+		return usage, err
+	}
+	usage.retransmissionCount = *counters.Tcp.RetransSegs
 	response, err := gatewayClient.Get("http://" + f.gateway.GetMetricsAddress() + "/metrics")
 	if err != nil {
 		return usage, err
@@ -239,5 +244,6 @@ func (f *fanOut) printResult(before gatewayUsage, elapsed time.Duration) error {
 		(after.scanCount-before.scanCount)/blockCount)
 	fmt.Printf("  gateway: %.2f processors, at most %d MB, %.0f stalled followers ended\n",
 		(after.cpuSeconds-before.cpuSeconds)/elapsed.Seconds(), after.peakResidentBytes/1e6, after.evictionCount)
+	fmt.Printf("  network: %.0f retransmissions\n", after.retransmissionCount-before.retransmissionCount)
 	return nil
 }
