@@ -39,6 +39,7 @@ type storedChunk struct {
 	start, end int64
 	data, tree []byte
 	root       proof.Root
+	cache      *scan.LocalCache
 	// rowsCount, pagesCount and pieceCount count the requests of scans by their result.
 	rowsCount, pagesCount, pieceCount atomic.Int64
 }
@@ -67,7 +68,7 @@ func packTable(t testing.TB, content string, fields ...string) ([]byte, error) {
 func storeChunk(data []byte) *storedChunk {
 	var builder proof.Builder
 	_, _ = builder.Write(data)
-	chunk := &storedChunk{start: math.MinInt64, end: math.MaxInt64, data: data}
+	chunk := &storedChunk{start: math.MinInt64, end: math.MaxInt64, data: data, cache: scan.NewLocalCache(1 << 20)}
 	chunk.root, chunk.tree = builder.Finish()
 	return chunk
 }
@@ -101,7 +102,7 @@ func (c *storedChunk) answerQuery(t testing.TB, query *Query, target *pb.ScanTar
 	lookup, err := decoded.LookUp(
 		t.Context(),
 		resources,
-		Copy{File: c.openFile(), Tree: bytes.NewReader(c.tree)},
+		Copy{File: c.openFile(), Tree: bytes.NewReader(c.tree), Cache: c.cache},
 		target,
 	)
 	if err != nil {

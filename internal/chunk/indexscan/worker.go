@@ -42,6 +42,8 @@ type Copy struct {
 	File *io.SectionReader
 	// Tree is that of proof.Builder.Finish.
 	Tree io.ReaderAt
+	// Cache may be nil.
+	Cache *scan.LocalCache
 }
 
 // Lookup is the first half of an answer: all that needs only the index.
@@ -51,7 +53,7 @@ type Lookup struct {
 	answer *pb.ScanAnswer
 	// These are set if the answer needs rows.
 	index *openedIndex
-	table *io.SectionReader
+	table scan.Source
 	runs  []entryRun
 	keys  []index.KeySpan
 }
@@ -81,7 +83,11 @@ func (q *Query) LookUp(
 		if err != nil {
 			return cmp.Or(file.err, err)
 		}
-		lookup.table = io.NewSectionReader(held.File, offset, size)
+		lookup.table = scan.Source{
+			File:      io.NewSectionReader(held.File, offset, size),
+			IsParquet: lookup.index.Header.IsParquet,
+			Footers:   held.Cache.SelectTable(target.Version, offset),
+		}
 		for _, run := range lookup.runs {
 			if lookup.keys, err = lookup.index.Sections[run.section].AppendHints(
 				lookup.keys,
@@ -197,8 +203,7 @@ func (l *Lookup) Finish(ctx context.Context, resources scan.Resources) (*pb.Scan
 		last, hash := len(runsByHash)-1, run.entries[0].Hash
 		selection.Entries[last][hash], runsByHash[last][hash] = run.entries, number
 	}
-	source := scan.Source{File: l.table, IsParquet: l.index.Header.IsParquet}
-	selected, err := scan.SelectRows(ctx, resources, source, l.index.Header.KeyField, selection)
+	selected, err := scan.SelectRows(ctx, resources, l.table, l.index.Header.KeyField, selection)
 	if err != nil {
 		return nil, err
 	}

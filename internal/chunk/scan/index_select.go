@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/index"
 )
@@ -193,9 +194,12 @@ func (s *selector) selectInGroup(j *job, groupIndex int, piece *selectedPiece) e
 	if err != nil {
 		return err
 	}
+	for _, reader := range g.readers {
+		reader.locatePages(s.source.Footers)
+	}
 	var runs []keyRun
 	var candidates, selected []span
-	err = g.visitKeyRuns(func(key int64, rows span) error {
+	err = g.visitCachedKeyRuns(s.source.Footers, func(key int64, rows span) error {
 		if !s.isKeyRequested(key) {
 			return nil
 		}
@@ -242,6 +246,7 @@ func (g *groupScan) applyHashes(field *Condition, entries map[uint64][]index.Ent
 	if err != nil {
 		return err
 	}
+	g.readers[condition.column.firstColumn].keepsPages = true
 	var text []byte
 	condition.match = func(value []byte) bool {
 		// A value without JSON is in no entry.
@@ -249,6 +254,41 @@ func (g *groupScan) applyHashes(field *Condition, entries map[uint64][]index.Ent
 		return entries[index.HashValue(text)] != nil
 	}
 	return g.applyCondition(condition)
+}
+
+// keyEnd has the key of a run, and the row after it.
+type keyEnd struct{ key, endRow int64 }
+
+// visitCachedKeyRuns is visitKeyRuns, and reads the keys only if the cache lacks them.
+func (g *groupScan) visitCachedKeyRuns(footers FooterCache, visit func(key int64, rows span) error) error {
+	const maxCachedCount = 1 << 16
+	slot, hasCache := footers.(localSlot)
+	if !hasCache {
+		return g.visitKeyRuns(visit)
+	}
+	slot.key.columnOffset = g.readers[g.key.firstColumn].extent.start
+	slot.key.hasKeys = true
+	runs, isCached := slot.GetFooter().([]keyEnd)
+	if !isCached {
+		err := g.visitKeyRuns(func(key int64, rows span) error {
+			if len(runs) <= maxCachedCount {
+				runs = append(runs, keyEnd{key, rows.end})
+			}
+			return visit(key, rows)
+		})
+		if err == nil && len(runs) <= maxCachedCount {
+			slot.AddFooter(runs, int64(cap(runs))*int64(unsafe.Sizeof(keyEnd{})))
+		}
+		return err
+	}
+	var rows span
+	for _, run := range runs {
+		rows = span{rows.end, run.endRow}
+		if err := visit(run.key, rows); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // visitKeyRuns visits all rows of the row group, in runs of equal keys.

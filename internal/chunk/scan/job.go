@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,7 @@ type job struct {
 	queuedBytes atomic.Int64
 	consumed    chan struct{}
 	load        readLoad
+	prefetches  sync.WaitGroup
 	// buffers are the results of allocateBytes, by their first byte.
 	buffers map[*byte][]byte
 }
@@ -73,6 +75,7 @@ func (j *job) runTask(work task) {
 			j.err = newError(ErrUnsupported, "it cannot be decoded: %.200v", failure)
 		}
 		j.releaseProcessor()
+		j.prefetches.Wait()
 	}()
 	if j.err = j.acquireProcessor(); j.err == nil {
 		j.err = work(j)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A column is read in windows. Those of one row group have windowBudget bytes together, within these sizes.
+	// A column is read in windows. Those of one row group have once to twice windowBudget bytes together, within these sizes.
 	windowBudget, minWindowSize, maxWindowSize = 16 << 20, 64 << 10, 4 << 20
 )
 
@@ -73,6 +73,14 @@ type columnReader struct {
 	windowOffset, windowSize int64
 	// isLastUse means that no further cursor will read the column.
 	isLastUse bool
+	// selected is the argument of selectRows.
+	selected []span
+	// prefetches read consecutive bytes after the window.
+	prefetches []*prefetch
+	// keptPages has decompressed data pages for the last cursor, by their end offset, if keepsPages.
+	keepsPages bool
+	keptPages  map[int64][]byte
+	keptSize   int
 }
 
 func (c *columnReader) newDefect(message string, arguments ...any) error {
@@ -123,7 +131,7 @@ func (c *columnReader) getPageRows(index int) span {
 
 // selectRows limits the reads to the dictionary and the pages of rows.
 func (c *columnReader) selectRows(rows []span) {
-	if len(c.pages) == 0 {
+	if c.selected = rows; len(c.pages) == 0 {
 		c.needed = []span{c.extent}
 		return
 	}
@@ -151,6 +159,11 @@ func (c *columnReader) getBuffered(offset int64) []byte {
 
 // moveWindow returns the reads after which the window has at least length bytes from offset on.
 func (c *columnReader) moveWindow(offset, length int64) ([]byteRead, error) {
+	for len(c.prefetches) > 0 && int64(len(c.getBuffered(offset))) < length {
+		if err := c.takePrefetch(offset); err != nil {
+			return nil, err
+		}
+	}
 	buffered := c.getBuffered(offset)
 	if int64(len(buffered)) >= length {
 		return nil, nil
@@ -184,6 +197,9 @@ func (c *columnReader) readAt(offset, length int64) ([]byte, error) {
 	reads, err := c.moveWindow(offset, length)
 	if err == nil {
 		err = c.job.readRanges(c.file, reads...)
+	}
+	if err == nil {
+		c.startPrefetch()
 	}
 	return c.getBuffered(offset), err
 }

@@ -2,11 +2,11 @@ package scan
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/bits"
-	"slices"
 	"sort"
 
 	parquet "github.com/parquet-go/parquet-go/format"
@@ -38,11 +38,17 @@ type cursor struct {
 	indexes        []uint32
 	values         values
 	pageBytes      []byte
+	// pageEnd is the offset after the page in pageBytes. omittedCount rows of that follow entryCount.
+	pageEnd      int64
+	omittedCount int
+	// isASCII means that no value of the page has another byte, and isDictionaryASCII the same for the dictionary.
+	isASCII, isDictionaryASCII bool
 }
 
 func (c *columnReader) newCursor() *cursor { return &cursor{column: c, offset: c.extent.start} }
 
 func (c *cursor) freeBuffers() {
+	c.keepPage()
 	buffers := [][]byte{c.dictionaryBytes, c.definitions, c.repetitions, castSlice[byte](c.indexes), c.pageBytes}
 	for _, v := range []*values{&c.dictionary, &c.values} {
 		buffers = append(buffers, v.decoded, castSlice[byte](v.offsets), castSlice[byte](v.prefixes), castSlice[byte](v.suffixes), castSlice[byte](v.integers))
@@ -130,6 +136,11 @@ func (c *cursor) newEndError() error {
 	return c.column.newDefect("it ends after %d of %d rows", c.nextRow, c.column.rowCount)
 }
 
+// isAtRow reports cheaply whether seekRow would have no effect, outside lists.
+func (c *cursor) isAtRow(row int64) bool {
+	return row == c.nextRow && c.position < c.entryCount && c.column.repetitionLevel == 0
+}
+
 // seekRow moves to the first entry of a row that is not before nextRow.
 func (c *cursor) seekRow(row int64) error {
 	if c.nextRow > row {
@@ -172,6 +183,12 @@ func (c *cursor) seekElement(position uint32) (bool, error) {
 func (c *cursor) countEqualValues() int {
 	end := c.position + 1
 	if c.usesDictionary {
+		// A block equals itself shifted by one only if all its indexes are equal.
+		const blockSize = 32
+		for end+blockSize <= c.entryCount &&
+			bytes.Equal(castSlice[byte](c.indexes[end-1:][:blockSize]), castSlice[byte](c.indexes[end:][:blockSize])) {
+			end += blockSize
+		}
 		for end < c.entryCount && c.indexes[end] == c.indexes[c.position] {
 			end++
 		}
@@ -196,6 +213,8 @@ func (c *cursor) loadPage(row int64) error {
 	if err := column.job.yieldProcessor(); err != nil {
 		return err
 	}
+	c.keepPage()
+	c.nextRow, c.omittedCount = c.nextRow+int64(c.omittedCount), 0
 	var indexedRows span
 	if pages := column.pages; len(pages) > 0 && c.offset >= pages[0].Offset {
 		number := sort.Search(len(pages), func(index int) bool { return pages[index].FirstRowIndex > row }) - 1
@@ -265,7 +284,13 @@ func (c *cursor) decodePage(page *storedPage) error {
 	if header.Type == parquet.DictionaryPage {
 		return column.convertDecodingError(c.decodeDictionary(header, data, encoding, int(count)))
 	}
-	return column.convertDecodingError(c.decodeDataPage(header, data, encoding, int(count)))
+	c.pageEnd = c.offset
+	neededCount := c.countNeededEntries(encoding, int(count))
+	c.omittedCount = int(count) - neededCount
+	if c.omittedCount > 0 && c.decodeDataPage(header, data, neededCount, float64(neededCount)/float64(count)) == nil {
+		return nil
+	}
+	return column.convertDecodingError(c.decodeDataPage(header, data, neededCount, 1))
 }
 
 // decompress sets *buffer to size bytes.
@@ -287,16 +312,38 @@ func (c *cursor) decodeDictionary(header *parquet.PageHeader, data []byte, encod
 	if isDictionaryEncoding(encoding) {
 		encoding = parquet.Plain
 	}
-	return c.dictionary.decode(c.column.job, c.column.valueType, encoding, c.dictionaryBytes, count)
+	err := c.dictionary.decode(c.column.job, c.column.valueType, encoding, c.dictionaryBytes, count)
+	c.isDictionaryASCII = err == nil && c.isWorthCheckingText() && isASCII(c.dictionary.data)
+	return err
+}
+
+// isWorthCheckingText reports whether all values are strings for the output. One check of their page is then faster.
+func (c *cursor) isWorthCheckingText() bool {
+	return c.column.valueType.isText && c.column.isLastUse && len(c.column.selected) == 1 &&
+		c.column.selected[0].end-c.column.selected[0].start >= yieldRowCount
+}
+
+func isASCII(data []byte) bool {
+	var union uint64
+	for ; len(data) >= 32; data = data[32:] {
+		union |= binary.LittleEndian.Uint64(data) | binary.LittleEndian.Uint64(data[8:]) |
+			binary.LittleEndian.Uint64(data[16:]) | binary.LittleEndian.Uint64(data[24:])
+	}
+	for _, character := range data {
+		union |= uint64(character)
+	}
+	return union&0x8080808080808080 == 0
 }
 
 func isDictionaryEncoding(encoding parquet.Encoding) bool {
 	return encoding == parquet.RLEDictionary || encoding == parquet.PlainDictionary //nolint:staticcheck // Writers still use PlainDictionary.
 }
 
-func (c *cursor) decodeDataPage(header *parquet.PageHeader, data []byte, encoding parquet.Encoding, entryCount int) error {
+// decodeDataPage decodes the first entryCount entries. It may fail if fraction of the page does not have them.
+func (c *cursor) decodeDataPage(header *parquet.PageHeader, data []byte, entryCount int, fraction float64) error {
 	column := c.column
-	repetitions, definitions, data, err := c.splitPage(header, data)
+	encoding, _ := format.GetPageEncoding(header)
+	repetitions, definitions, data, err := c.splitPage(header, data, fraction)
 	if err == nil {
 		err = decodeLevels(column.job, &c.repetitions, repetitions, column.repetitionLevel, entryCount)
 	}
@@ -312,8 +359,10 @@ func (c *cursor) decodeDataPage(header *parquet.PageHeader, data []byte, encodin
 	}
 	valueCount := c.countValues(0, entryCount)
 	c.hasNulls, c.usesDictionary = valueCount < entryCount, isDictionaryEncoding(encoding) && valueCount > 0
-	if !c.usesDictionary {
-		return c.values.decode(column.job, column.valueType, encoding, data, valueCount)
+	if c.isASCII = c.isDictionaryASCII; !c.usesDictionary {
+		err := c.values.decode(column.job, column.valueType, encoding, data, valueCount)
+		c.isASCII = err == nil && c.isWorthCheckingText() && isASCII(c.values.data)
+		return err
 	}
 	const maxBitWidth = 32
 	if len(data) == 0 || data[0] > maxBitWidth {
@@ -322,17 +371,19 @@ func (c *cursor) decodeDataPage(header *parquet.PageHeader, data []byte, encodin
 	if err := resizeSlice(column.job, &c.indexes, valueCount); err != nil {
 		return err
 	}
-	if err := decodeRuns(c.indexes, data[1:], int(data[0])); err != nil {
-		return err
-	}
-	if int64(slices.Max(c.indexes)) >= int64(c.dictionary.count) {
+	highest, err := decodeRuns(c.indexes, data[1:], int(data[0]))
+	if err == nil && int64(highest) >= int64(c.dictionary.count) {
 		return errors.New("an index exceeds the dictionary")
 	}
-	return nil
+	return err
 }
 
 // splitPage returns the decompressed sections of a data page.
-func (c *cursor) splitPage(header *parquet.PageHeader, data []byte) (repetitions, definitions, content []byte, err error) {
+func (c *cursor) splitPage(
+	header *parquet.PageHeader,
+	data []byte,
+	fraction float64,
+) (repetitions, definitions, content []byte, err error) {
 	codec, size := c.column.metadata.MetaData.Codec, int(header.UncompressedPageSize)
 	if header.Type == parquet.DataPageV2 {
 		details := &header.DataPageHeaderV2.V
@@ -344,10 +395,10 @@ func (c *cursor) splitPage(header *parquet.PageHeader, data []byte) (repetitions
 		if details.IsCompressed.Valid && !details.IsCompressed.V {
 			codec = parquet.Uncompressed
 		}
-		err = c.decompress(&c.pageBytes, data[levelSize:], size-levelSize, codec)
+		err = c.decompressData(data[levelSize:], size-levelSize, codec, fraction)
 		return data[:repetitionSize], data[repetitionSize:levelSize], c.pageBytes, err
 	}
-	err = c.decompress(&c.pageBytes, data, size, codec)
+	err = c.decompressData(data, size, codec, fraction)
 	content = c.pageBytes
 	cutLevels := func(maxLevel uint8, encoding parquet.Encoding) (levels []byte) {
 		if maxLevel > 0 && err == nil && encoding != parquet.RLE {
@@ -369,11 +420,9 @@ func decodeLevels(j *job, levels *[]uint8, data []byte, maxLevel uint8, count in
 	if err := resizeSlice(j, levels, count); err != nil {
 		return err
 	}
-	if err := decodeRuns(*levels, data, bits.Len8(maxLevel)); err != nil {
-		return err
-	}
-	if bytes.Count(*levels, []byte{maxLevel}) < count && slices.Max(*levels) > maxLevel {
+	highest, err := decodeRuns(*levels, data, bits.Len8(maxLevel))
+	if err == nil && highest > maxLevel {
 		return fmt.Errorf("a level exceeds %d", maxLevel)
 	}
-	return nil
+	return err
 }

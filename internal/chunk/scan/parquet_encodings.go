@@ -83,7 +83,8 @@ func (v *values) decodeBooleans(j *job, encoding parquet.Encoding) error {
 	if err != nil {
 		return err
 	}
-	return decodeRuns(v.decoded, runs, 1)
+	_, err = decodeRuns(v.decoded, runs, 1)
+	return err
 }
 
 func cutLengthPrefixed(data []byte) (content, rest []byte, _ error) {
@@ -94,16 +95,27 @@ func cutLengthPrefixed(data []byte) (content, rest []byte, _ error) {
 	return data[lengthPrefixSize:end], data[end:], nil
 }
 
-func (v *values) findPlainOffsets(j *job) (err error) {
+func (v *values) findPlainOffsets(j *job) error {
 	if err := resizeSlice(j, &v.offsets, v.count+1); err != nil {
 		return err
 	}
 	v.prefixSize, v.offsets[0] = lengthPrefixSize, 0
-	for index, rest := 1, v.data; index <= v.count && err == nil; index++ {
-		_, rest, err = cutLengthPrefixed(rest)
-		v.offsets[index] = uint32(len(v.data) - len(rest))
+	data, offsets, offset, size := v.data, v.offsets[1:], 0, 0
+	for index := range offsets {
+		if offset+lengthPrefixSize > len(data) {
+			return errTruncatedPage
+		}
+		// Unlike an assignment, this branch lets the next offset be predicted while the lengths are equal.
+		for int(binary.LittleEndian.Uint32(data[offset:])) != size {
+			size = int(binary.LittleEndian.Uint32(data[offset:]))
+		}
+		offset += lengthPrefixSize + size
+		offsets[index] = uint32(offset)
 	}
-	return err
+	if offset > len(data) {
+		return errTruncatedPage
+	}
+	return nil
 }
 
 // decodeDeltaArrays decodes DELTA_LENGTH_BYTE_ARRAY or, with prefixes, DELTA_BYTE_ARRAY.
@@ -191,12 +203,13 @@ func skipDeltas(data []byte, expectedCount uint64) ([]byte, error) {
 	return data, nil
 }
 
-// decodeRuns fills output from the hybrid of run-length encoding and bit packing. The library's decoder has no bound on its output.
-func decodeRuns[T uint8 | uint32](output []T, data []byte, bitWidth int) error {
+// decodeRuns fills output from the hybrid of run-length encoding and bit packing, and returns its highest value.
+// The library's decoder has no bound on its output.
+func decodeRuns[T uint8 | uint32](output []T, data []byte, bitWidth int) (highest T, _ error) {
 	for len(output) > 0 {
 		header, headerSize := binary.Uvarint(data)
 		if headerSize <= 0 || header>>1 > 1<<32 {
-			return errTruncatedPage
+			return 0, errTruncatedPage
 		}
 		data = data[headerSize:]
 		count, size := int(header>>1), (bitWidth+7)/8
@@ -204,20 +217,26 @@ func decodeRuns[T uint8 | uint32](output []T, data []byte, bitWidth int) error {
 			// A writer may omit the padding of the last run.
 			count, size = min(8*count, len(output)), min(count*bitWidth, len(data))
 			if err := unpackBits(output[:count], data, bitWidth); err != nil {
-				return err
+				return 0, err
+			}
+			for _, value := range output[:count] {
+				highest = max(highest, value)
 			}
 		} else {
 			var encoded [4]byte
 			if size > len(data) {
-				return errTruncatedPage
+				return 0, errTruncatedPage
 			}
 			copy(encoded[:], data[:size])
 			count = min(count, len(output))
-			fillSlice(output[:count], T(binary.LittleEndian.Uint32(encoded[:])))
+			if value := T(binary.LittleEndian.Uint32(encoded[:])); count > 0 {
+				highest = max(highest, value)
+				fillSlice(output[:count], value)
+			}
 		}
 		output, data = output[count:], data[size:]
 	}
-	return nil
+	return highest, nil
 }
 
 func fillSlice[T any](output []T, value T) {

@@ -205,15 +205,42 @@ func (a *assembler) appendStruct(fields []*field, at position) error {
 		if !a.isTyped {
 			a.output = append(append(a.output, separator), child.prefix...)
 		}
+		if separator = ','; a.appendCommonValue(child) {
+			continue
+		}
 		if err := a.appendField(child, at); err != nil {
 			return err
 		}
-		separator = ','
 	}
 	if !a.isTyped {
 		a.output = append(a.output, '}')
 	}
 	return nil
+}
+
+// appendCommonValue is appendField for a short scalar outside lists that needs no check and no allocation. It
+// reports whether f has such a value.
+func (a *assembler) appendCommonValue(f *field) bool {
+	entries, t := a.cursors[f.firstColumn], f.valueType
+	if t == nil || f.repetitionLevel > 0 || entries.position == entries.entryCount || entries.isNull() {
+		return false
+	}
+	value := entries.getValue()
+	if end := len(a.output) + len(value) + len(f.prefix) + maxScalarSize; end > a.batch.size || end > rows.MaxLineSize {
+		return false
+	}
+	switch kind := t.layout.Kind; {
+	case a.isTyped && entries.isASCII:
+		a.output = appendTypedBytes(a.output, value)
+	case a.isTyped && (kind == KindSigned || kind == KindUnsigned) && len(value) == t.layout.Size:
+		a.output = append(append(a.output, TagValue), value...)
+	case !a.isTyped && entries.isASCII && !rows.NeedsEscape(value):
+		a.output = append(append(append(a.output, '"'), value...), '"')
+	default:
+		return false
+	}
+	entries.nextRow, entries.valueIndex, entries.position = entries.nextRow+1, entries.valueIndex+1, entries.position+1
+	return true
 }
 
 // appendToken takes the same punctuation in both encodings.

@@ -97,7 +97,10 @@ func (g *groupScan) sendSelection(steps ...func() error) error {
 		return err
 	}
 	g.job.usedBytes -= g.listBytes
-	return g.job.sendBatch(&output, g.watermark)
+	if err := g.job.sendBatch(&output, g.watermark); err != nil {
+		return err
+	}
+	return g.job.awaitPrefetches()
 }
 
 func (p *parquetFile) openColumn(j *job, groupIndex int, column *field, windowSize int64) (*columnReader, error) {
@@ -122,19 +125,23 @@ func (g *groupScan) openColumns(columns []*field) error {
 		return err
 	}
 	g.readers = make([]*columnReader, len(g.columns))
-	windowSize := min(max(windowBudget/int64(len(columns)), minWindowSize), maxWindowSize)
-	if g.job.scan.isLocal {
-		windowSize = localWindowSize
-	}
+	var totalSize float64
 	for _, column := range columns {
 		if g.readers[column.firstColumn] != nil {
 			continue
 		}
-		reader, err := g.openColumn(g.job, g.index, column, windowSize)
+		reader, err := g.openColumn(g.job, g.index, column, localWindowSize)
 		if err != nil {
 			return err
 		}
-		g.readers[column.firstColumn] = reader
+		g.readers[column.firstColumn], totalSize = reader, totalSize+float64(reader.extent.end-reader.extent.start)
+	}
+	for _, reader := range g.readers {
+		// The large columns then need their next windows at about the same row.
+		if reader != nil && !g.job.scan.isLocal {
+			share := max(float64(reader.extent.end-reader.extent.start)/totalSize, 1/float64(len(columns)))
+			reader.windowSize = min(max(int64(share*windowBudget), minWindowSize), maxWindowSize)
+		}
 	}
 	return nil
 }
@@ -197,7 +204,7 @@ func (g *groupScan) narrowSelection(column *field, isKept func(*cursor) (bool, e
 	visitedCount := 0
 	for _, rows := range g.selection {
 		for row := rows.start; row < rows.end; row++ {
-			if row != entries.nextRow || entries.position == entries.entryCount || column.repetitionLevel > 0 {
+			if !entries.isAtRow(row) {
 				if err := entries.seekRow(row); err != nil {
 					return err
 				}
@@ -283,17 +290,21 @@ func (g *groupScan) readKeys() error {
 func (g *groupScan) writeRows(output *batch, columns []*field) error {
 	writer := assembler{cursors: make([]*cursor, len(g.columns)), job: g.job, batch: output}
 	writer.isTyped = g.job.scan.Typed != nil
+	var cursors []*cursor
 	for _, column := range columns {
 		reader := g.readers[column.firstColumn]
 		reader.selectRows(g.selection)
 		writer.cursors[column.firstColumn], reader.isLastUse = reader.newCursor(), true
+		cursors = append(cursors, writer.cursors[column.firstColumn])
 	}
 	keys, isSorted, lowestKey := g.keys, slices.IsSorted(g.keys), slices.Min(g.keys)
 	for _, rows := range g.selection {
 		for row := rows.start; row < rows.end; row++ {
-			for _, column := range columns {
-				if err := writer.cursors[column.firstColumn].seekRow(row); err != nil {
-					return err
+			for _, entries := range cursors {
+				if !entries.isAtRow(row) {
+					if err := entries.seekRow(row); err != nil {
+						return err
+					}
 				}
 			}
 			writer.output, writer.rowStart = output.data, len(output.data)

@@ -40,7 +40,7 @@ func (t *valueType) appendTyped(output, value []byte) ([]byte, error) {
 	case kind == KindText && !utf8.Valid(value):
 		return nil, errInvalidText
 	case kind == KindText || kind == KindBinary && t.layout.Size == 0:
-		return append(binary.LittleEndian.AppendUint32(append(output, TagValue), uint32(len(value))), value...), nil
+		return appendTypedBytes(output, value), nil
 	case kind == KindNull:
 		return nil, errors.New("a column of the type NULL has a value")
 	case kind == KindFloat && math.IsNaN(decodeFloat(value)): // The JSON of an index has only one NaN.
@@ -51,6 +51,10 @@ func (t *valueType) appendTyped(output, value []byte) ([]byte, error) {
 		return t.appendResizedInteger(append(output, TagValue), value)
 	}
 	return append(append(output, TagValue), value...), nil
+}
+
+func appendTypedBytes(output, value []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(append(output, TagValue), uint32(len(value))), value...)
 }
 
 func appendTypedTime(output []byte, moment time.Time) ([]byte, error) {

@@ -38,6 +38,8 @@ const (
 	filterExpansion = 16
 	// maxScanMessageSize keeps an answer without a proof within any max_size.
 	maxScanMessageSize = 200
+	// scanCacheSize holds the layouts of about 100 tables of 200 MB.
+	scanCacheSize = 32 << 20
 )
 
 var (
@@ -50,6 +52,8 @@ type scanTable struct {
 	// processors are shared in time slices, and rowReaders for whole targets.
 	processors, rowReaders *scan.Processors
 	budget                 memorybudget.Budget
+	cache                  *scan.LocalCache
+	maxCPUTime             time.Duration
 
 	mutex    sync.Mutex
 	requests shareTable
@@ -59,6 +63,8 @@ func newScanTable() *scanTable {
 	count := runtime.GOMAXPROCS(0)
 	return &scanTable{
 		processors: scan.NewProcessors(count),
+		maxCPUTime: maxScanCPUTime,
+		cache:      scan.NewLocalCache(scanCacheSize),
 		rowReaders: scan.NewProcessors(min(count+2, maxRowReaderCount*4/3+1)),
 	}
 }
@@ -90,7 +96,7 @@ func (t *scanTable) admitRequest(r *response) (*scanRequest, error) {
 		Processors:     t.processors,
 		Budget:         &t.budget,
 		RequiredScopes: scanPageScopes,
-		MaxCPUTime:     maxScanCPUTime,
+		MaxCPUTime:     t.maxCPUTime,
 		Client:         fmt.Sprint(r.gateway),
 	}}, nil
 }
@@ -216,7 +222,7 @@ func (r *scanRequest) computeAnswer(ctx context.Context, target *pb.ScanTarget) 
 	lookup, err := r.query.LookUp(
 		ctx,
 		r.resources,
-		indexscan.Copy{File: io.NewSectionReader(pin, 0, pin.Size()), Tree: tree},
+		indexscan.Copy{File: io.NewSectionReader(pin, 0, pin.Size()), Tree: tree, Cache: r.table.cache},
 		target,
 	)
 	if errors.Is(err, proof.ErrCorruptTree) {

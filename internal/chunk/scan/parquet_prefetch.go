@@ -1,0 +1,86 @@
+package scan
+
+import (
+	"slices"
+	"time"
+)
+
+// This file reads the next windows of a distant column while the current one is decoded. Without that, a row
+// group whose output is too long to run ahead waits one round trip for each window of each column.
+
+// prefetch is a read in the background. err is valid once done is closed.
+type prefetch struct {
+	byteRead
+	done chan struct{}
+	err  error
+}
+
+// maxPrefetchCount windows of a column are read ahead. With one, a fast decoder still waits for half of each round trip.
+const maxPrefetchCount = 2
+
+// startPrefetch adds one, if a selected row is expected after the bytes requested so far, and memory is free.
+func (c *columnReader) startPrefetch() {
+	j, offset := c.job, c.windowOffset+int64(len(c.window))
+	if count := len(c.prefetches); count > 0 {
+		offset = c.prefetches[count-1].offset + int64(len(c.prefetches[count-1].buffer))
+	}
+	index := findSpan(c.needed, offset)
+	if j.scan.isLocal || len(c.prefetches) == maxPrefetchCount || len(c.selected) == 0 || index == len(c.needed) {
+		return
+	}
+	readFraction := float64(offset-c.extent.start) / float64(c.extent.end-c.extent.start)
+	if c.needed[index].start > offset || readFraction*float64(c.rowCount) > float64(c.selected[len(c.selected)-1].end) {
+		return
+	}
+	// A buffer is rounded up to a power of two. An optional one must not cause a limit or a wait.
+	length := min(c.windowSize, c.needed[index].end-offset)
+	if j.usedBytes > MaxJobMemory/2 || !j.TryResizeBuffer(0, 2*int(length)+1<<minPooledBits) {
+		return
+	}
+	j.usedBytes -= 2*int(length) + 1<<minPooledBits
+	buffer, err := j.allocateBytes(length)
+	if err != nil {
+		return
+	}
+	next := &prefetch{byteRead: byteRead{buffer, offset}, done: make(chan struct{})}
+	c.prefetches = append(c.prefetches, next)
+	j.prefetches.Go(func() {
+		defer close(next.done)
+		if next.err = j.startRead(length); next.err == nil {
+			startedAt := time.Now()
+			next.err = next.fillBuffer(c.file)
+			j.finishRead(length, time.Since(startedAt))
+		}
+	})
+}
+
+// takePrefetch moves the window to offset, and appends the first prefetch, unless those are of no use there.
+func (c *columnReader) takePrefetch(offset int64) error {
+	next := c.prefetches[0]
+	c.prefetches = slices.Delete(c.prefetches, 0, 1)
+	if err := c.job.runBlocking(func() error { <-next.done; return next.err }); err != nil {
+		return err
+	}
+	buffered := c.getBuffered(offset)
+	switch {
+	case offset >= next.offset:
+		c.job.freeBytes(c.window)
+		c.window, c.windowOffset = next.buffer, next.offset
+		return nil
+	case offset+int64(len(buffered)) == next.offset:
+		window, err := c.job.allocateBytes(int64(len(buffered) + len(next.buffer)))
+		if err != nil {
+			return err
+		}
+		copy(window[copy(window, buffered):], next.buffer)
+		c.job.freeBytes(c.window)
+		c.window, c.windowOffset = window, offset
+	}
+	c.job.freeBytes(next.buffer)
+	return nil
+}
+
+// awaitPrefetches precedes the reuse of the job's buffers.
+func (j *job) awaitPrefetches() error {
+	return j.runBlocking(func() error { j.prefetches.Wait(); return nil })
+}
