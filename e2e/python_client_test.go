@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -30,6 +29,7 @@ func newPythonClient(t *testing.T) *pythonClient {
 		c.getPath("installed"),
 		c.getPath("source", "clients", "python", "tests"),
 		filepath.Join(c.repository, "internal", "chunk", "scan", "testdata"),
+		filepath.Join(c.repository, "examples", "python"),
 	}
 	c.environment = []string{
 		"PATH=" + os.Getenv("PATH"), "PYTHONPATH=" + strings.Join(modulePaths, string(os.PathListSeparator)),
@@ -64,8 +64,6 @@ func (c *pythonClient) installFromWheel() {
 }
 
 func (c *pythonClient) installFromGit() {
-	_, err := exec.LookPath("git")
-	require.NoError(c.t, err)
 	for _, arguments := range []string{"init", "add .", "-c user.name=test -c user.email=test@localhost commit -m copy"} {
 		c.runProgram(append([]string{"git", "-C", "source"}, strings.Fields(arguments)...)...)
 	}
@@ -82,4 +80,10 @@ func TestPythonClientFromAWheelQueriesACluster(t *testing.T) {
 	c := newPythonClient(t)
 	c.installFromWheel()
 	c.runTests("test_query")
+}
+
+func TestPythonClientFromGitIndexesAContract(t *testing.T) {
+	c := newPythonClient(t)
+	c.installFromGit()
+	c.runTests("test_follow")
 }
