@@ -285,9 +285,9 @@ func (r *run) samplePeriodically(ctx context.Context) error {
 			RetiredBytes: r.scanner.SumBytes(func(worker string, version uint64) bool {
 				return r.observer.IsRetired(observer.Replica{Worker: worker, Version: version}) && r.observer.GetPart(version) == nil
 			}),
-			PartBytes:    r.scanner.SumBytes(func(_ string, version uint64) bool { return r.observer.GetPart(version) != nil }),
-			FreeBytes:    r.scanner.SumFreeBytes(),
-			WatermarkLag: status.GetSnapshot() - min(status.GetSnapshot(), status.GetWatermark()),
+			PartBytes:           r.scanner.SumBytes(func(_ string, version uint64) bool { return r.observer.GetPart(version) != nil }),
+			FreeBytes:           r.scanner.SumFreeBytes(),
+			WatermarkAgeSeconds: status.GetWatermarkAgeSeconds(),
 		}, r.log.GetElapsed())
 	}
 	return nil

@@ -31,10 +31,10 @@ func (c *Checker) addParts(added []*versionState, now Time) []*versionState {
 }
 
 // checkRetiredParts checks the floor of each chunk that outlives its parts, and returns the other versions of replaced.
-func (c *Checker) checkRetiredParts(replaced []*versionState, number uint64, now Time) []*versionState {
+func (c *Checker) checkRetiredParts(replaced []*versionState, firstNumber, number uint64, now Time) []*versionState {
 	isChecked := map[*versionState]bool{}
 	return slices.DeleteFunc(replaced, func(part *versionState) bool {
-		if parent := c.versions[part.Parent]; parent != nil && parent.ReplacedAt == 0 && part.ReplacedAt == number && !isChecked[parent] {
+		if parent := c.versions[part.Parent]; parent != nil && parent.ReplacedAt == 0 && part.ReplacedAt >= firstNumber && !isChecked[parent] {
 			isChecked[parent] = true
 			c.checkFloors(parent, number, now)
 		}

@@ -151,7 +151,12 @@ func (c *Checker) addSnapshot(snapshot *Snapshot, now Time) error {
 		c.updateListings(version, chunk.Replicas, number, now)
 	}
 	added = c.addParts(added, now)
-	c.checkTransition(added, c.checkRetiredParts(replaced, number, now), number, now)
+	// A commit can publish several generations. A full snapshot may follow commits that were not observed.
+	firstNumber := previous + 1
+	if snapshot.Full {
+		firstNumber = number
+	}
+	c.checkTransition(added, c.checkRetiredParts(replaced, firstNumber, number, now), firstNumber, number, now)
 	c.checkDeferredAnswers()
 	return nil
 }
@@ -221,8 +226,8 @@ func (c *Checker) updateListings(version *versionState, workers []string, number
 	}
 }
 
-// checkTransition checks the versions that one snapshot adds and replaces.
-func (c *Checker) checkTransition(added, replaced []*versionState, number uint64, now Time) {
+// checkTransition checks the versions that one snapshot adds and replaces, and the floors of those from firstNumber on.
+func (c *Checker) checkTransition(added, replaced []*versionState, firstNumber, number uint64, now Time) {
 	for _, version := range replaced {
 		visible := &c.datasets[version.Dataset].visible
 		if indexed, _ := visible.Get(version.Start); indexed == version {
@@ -241,7 +246,7 @@ func (c *Checker) checkTransition(added, replaced []*versionState, number uint64
 			return false
 		})
 		visible.Set(version.Start, version)
-		if version.VisibleFrom == number {
+		if version.VisibleFrom >= firstNumber {
 			c.checkFloors(version, number, now)
 		}
 	}

@@ -114,7 +114,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 			metric{"required", func(s Sample) float64 { return float64(s.BytesRequired) }},
 			metric{"retired", func(s Sample) float64 { return float64(s.RetiredBytes) }}),
 		r.buildPlot("Chunks below floor", formatCount, metric{"chunks", func(s Sample) float64 { return float64(s.ChunksBelowFloor) }}),
-		r.buildPlot("Watermark lag", formatCount, metric{"commits", func(s Sample) float64 { return float64(s.WatermarkLag) }}),
+		r.buildPlot("Watermark age", formatSeconds, metric{"age", func(s Sample) float64 { return s.WatermarkAgeSeconds }}),
 	}
 	plots = slices.DeleteFunc(plots, func(p plot) bool { return len(p.Lines) == 0 })
 	events, markers := r.buildEvents(r.getTimeAxis())

@@ -181,7 +181,7 @@ func TestOutputFormats(t *testing.T) {
 	recorder.AddViolation("P1", "version %d is missing", 7)
 	recorder.AddQuery(QuerySucceeded, false, second)
 	recorder.AddQuery(QueryFailedOverload, true, time.Hour)
-	recorder.AddSample(Gauges{RetiredBytes: 300, WatermarkLag: 2}, second)
+	recorder.AddSample(Gauges{RetiredBytes: 300, WatermarkAgeSeconds: 2}, second)
 	recorder.AddSample(Gauges{}, 2*second)
 	report := recorder.Finish(second, 2*second)
 	assert.Equal(t, 1, report.CountViolations())

@@ -11,8 +11,8 @@ type Gauges struct {
 	RetiredBytes int64
 	// PartBytes is the size of the parts on those disks, and FreeBytes their unused capacity.
 	PartBytes, FreeBytes int64
-	// WatermarkLag is the newest commit number minus the watermark.
-	WatermarkLag uint64
+	// WatermarkAgeSeconds is the time since the first commit above the watermark.
+	WatermarkAgeSeconds float64
 }
 
 // Sample is one point of a run's time series.

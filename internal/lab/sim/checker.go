@@ -8,6 +8,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/lab/report"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -22,6 +23,7 @@ type checker struct {
 	// isP9Active is set by the first clock step or replaced disk.
 	isP9Active bool
 
+	commitTimes timeline.Timeline
 	newestState *placement.State
 	newest      *snapshot.Snapshot
 	// transferred is the last snapshot that findSnapshot has built.
@@ -102,7 +104,7 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 		cycle.Base != previous.Number() && !isPipelined {
 		c.addViolation("P4", "a cycle of term %d on number %d was published in term %d on number %d", cycle.Term, cycle.Base, entry.term, previous.Number())
 	}
-	if delta.Base != previous.Number() || delta.Number != delta.Base+1 {
+	if delta.Base != previous.Number() || !isNextNumber(delta.Base, delta.Number) {
 		c.addViolation("P4", "commit %d with base %d follows published commit %d", delta.Number, delta.Base, previous.Number())
 		c.s.abort(errFinished)
 		return
@@ -137,6 +139,7 @@ func (c *checker) addPublication(published *snapshot.Snapshot) {
 		c.publications[c.newest.Number()].coveredUntil = c.s.now + former.GraceWindow
 		c.retainedUntil = max(c.retainedUntil, c.s.now+former.Retention())
 	}
+	c.commitTimes.Record(published.Number(), c.s.now)
 	added := &publication{coveredUntil: timeline.Never, checksum: published.Checksum(), isRestoring: c.newestState.IsRestoring(), snapshot: published}
 	c.publications[published.Number()], c.retained, c.newest = added, append(c.retained, added), published
 	for len(c.retained) > 1 && !c.isAwaited(c.retained[0]) {
@@ -229,7 +232,7 @@ func (c *checker) checkServedSnapshot(gateway *gatewayHost, served *snapshot.Sna
 }
 
 func (c *checker) measureGauges() report.Gauges {
-	gauges := report.Gauges{WatermarkLag: c.newestState.Number() - c.newestState.Watermark()}
+	gauges := report.Gauges{WatermarkAgeSeconds: c.commitTimes.GetAgeAbove(c.newestState.Watermark(), c.s.now).Seconds()}
 	for _, host := range c.s.workers {
 		if !host.hasLeft {
 			gauges.RetiredBytes += host.audit.retiredBytes
@@ -238,4 +241,12 @@ func (c *checker) measureGauges() report.Gauges {
 		}
 	}
 	return gauges
+}
+
+// isNextNumber reports whether number is the next step after base, or the first of a later generation.
+func isNextNumber(base, number uint64) bool {
+	if generation.GetGeneration(number) == generation.GetGeneration(base) {
+		return number == base+1
+	}
+	return number > base && number == generation.GetFirstNumber(generation.GetGeneration(number))
 }

@@ -209,7 +209,7 @@ events: [{at: 0s, action: correct_chunks, count: 20000, atomic: true}]`)
 	s := newSimulation(spec, Options{AfterStep: func(cluster Inspector) error {
 		if s := cluster.s; s.isLoaded && len(s.checker.unserved) > 0 {
 			maxQueueTime = max(maxQueueTime, s.log.leader.uplink.messages.busyUntil-s.now)
-			sendingTime = s.now - s.checker.publications[s.checker.unserved[0].number-1].coveredUntil + s.settings.GraceWindow
+			sendingTime = s.checker.commitTimes.GetAgeAbove(s.checker.unserved[0].number-1, s.now)
 		}
 		return nil
 	}})

@@ -22,7 +22,7 @@ queries: {rate: 10/s}
 corrections: {rate: 1/s}
 `, Options{})
 			require.NoError(t, c.runFor(20*time.Second))
-			require.NoError(t, c.runUntil(c.getState().HasDecidedChanges))
+			require.NoError(t, c.runUntil(func() bool { return len(c.getState().Reservations().ListDecisions()) > 0 }))
 			c.requestRecovery(source)
 			require.NoError(t, c.runUntil(func() bool { return c.getState().IsRestoring() }))
 			dropCount, downloadCount, startedAt := c.countOperations(placement.OpDrop), c.countOperations(placement.OpAssign), c.now

@@ -25,6 +25,10 @@ const (
 	MaxGeneration = MaxNumber >> StepBits
 	// Interval is the least average time between two generations.
 	Interval = 50 * time.Millisecond
+	// InitialBurst is how far a new or converted cluster may reserve generations ahead of that average.
+	InitialBurst = time.Hour
+	// MaxDebt is how far any cluster may do so. A seal starts with that debt.
+	MaxDebt = time.Second
 	// SealIDGap is what a seal adds to the last version ID and change ID. It exceeds every unarchived backlog.
 	SealIDGap = 1 << 32
 
@@ -45,28 +49,17 @@ func GetGeneration(number uint64) uint64 { return number >> StepBits }
 // GetFirstNumber returns the snapshot number that publishes a generation.
 func GetFirstNumber(generation uint64) uint64 { return generation << StepBits }
 
-// ComputeNextStep returns the number of a commit that publishes no generation. It fails after MaxStep.
-func ComputeNextStep(number uint64) (uint64, error) {
-	if number&MaxStep == MaxStep {
-		return 0, fmt.Errorf(
-			"generation %d has used all %d steps, and the next one needs the archive",
-			GetGeneration(number),
-			MaxStep,
-		)
-	}
-	return number + 1, nil
-}
+// CountRemainingSteps returns how many commits can follow number without publishing a generation.
+func CountRemainingSteps(number uint64) uint64 { return MaxStep - number&MaxStep }
 
 // NeedsRollover reports whether the leader must reserve an empty generation, unless one is already reserved.
 func NeedsRollover(number uint64) bool { return number&MaxStep >= rolloverStep }
 
-// ComputeReservationDelay returns how long a commit must wait before it reserves the generation next. sinceSeal is the
-// committed monotonic time since sealGeneration, so no wall clock can delay a change or raise the rate.
-func ComputeReservationDelay(next, sealGeneration uint64, sinceSeal time.Duration) (time.Duration, error) {
-	if next > MaxGeneration {
-		return 0, fmt.Errorf("generation %d: %w", next, ErrExhausted)
-	}
-	return max(time.Duration(next-sealGeneration)*Interval-sinceSeal, 0), nil
+// ComputeDecisionDelay returns how long a commit must wait before it decides changes. Each reservation adds Interval to
+// debt, and monotonic time lowers it, so no wall clock can delay a change or raise the rate. In debt, decisions
+// continue at half of the rate, and other reservations stop at MaxDebt, so neither kind starves the other.
+func ComputeDecisionDelay(debt, sinceLastDecision time.Duration) time.Duration {
+	return max(min(debt, 2*Interval-sinceLastDecision), 0)
 }
 
 // Anchor bounds the generations of every history of a cluster by the wall clock. It never changes: histories that
@@ -80,7 +73,7 @@ type Anchor struct {
 // one. Anchor.Generation is the first, so every earlier number stays below all later ones.
 func NewAnchor(lastNumber uint64, now time.Time) (Anchor, error) {
 	anchor := Anchor{Generation: GetGeneration(lastNumber) + 1, Time: now}
-	if _, err := anchor.ComputeGenerationAfterLoss(0, now.Add(minLifetime)); err != nil {
+	if _, err := anchor.PermitBurst().ComputeGenerationAfterLoss(0, now.Add(minLifetime)); err != nil {
 		return Anchor{}, fmt.Errorf(
 			"snapshot number %d leaves fewer generations than ten years need: %w",
 			lastNumber,
@@ -88,6 +81,11 @@ func NewAnchor(lastNumber uint64, now time.Time) (Anchor, error) {
 		)
 	}
 	return anchor, nil
+}
+
+// PermitBurst returns the anchor to store, whose bound includes InitialBurst.
+func (a Anchor) PermitBurst() Anchor {
+	return Anchor{Generation: a.Generation + uint64((InitialBurst+MaxDebt)/Interval), Time: a.Time}
 }
 
 // ComputeGenerationAfterLoss returns the generation of a seal that may follow an unknown history. It exceeds that of

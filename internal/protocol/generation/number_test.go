@@ -15,13 +15,8 @@ const day = 24 * time.Hour
 
 func TestStepsStayInTheirGeneration(t *testing.T) {
 	number, stepsAfterRollover := GetFirstNumber(7), 0
-	for {
-		next, err := ComputeNextStep(number)
-		if err != nil {
-			assert.ErrorContains(t, err, "generation 7")
-			break
-		}
-		if number = next; NeedsRollover(number) {
+	for CountRemainingSteps(number) > 0 {
+		if number++; NeedsRollover(number) {
 			stepsAfterRollover++
 		}
 	}
@@ -51,20 +46,15 @@ func TestConversionRefusesANumberThatLeavesUnderTenYears(t *testing.T) {
 }
 
 func TestNoGenerationExceedsTheLargestNumber(t *testing.T) {
-	_, err := ComputeReservationDelay(MaxGeneration, MaxGeneration-1, time.Second)
-	require.NoError(t, err)
-	_, err = ComputeReservationDelay(MaxGeneration+1, MaxGeneration-1, time.Second)
-	assert.ErrorIs(t, err, ErrExhausted)
-	_, err = Anchor{Generation: 1, Time: startTime}.ComputeGenerationAfterLoss(MaxNumber, startTime)
+	_, err := Anchor{Generation: 1, Time: startTime}.ComputeGenerationAfterLoss(MaxNumber, startTime)
 	assert.ErrorIs(t, err, ErrExhausted)
 }
 
 func TestIdleTimeAllowsABurstOfGenerations(t *testing.T) {
-	for next, expected := range map[uint64]time.Duration{101: 0, 120: 0, 121: Interval, 140: time.Second} {
-		delay, err := ComputeReservationDelay(next, 100, time.Second)
-		require.NoError(t, err)
-		assert.Equal(t, expected, delay, next)
-	}
+	assert.Zero(t, ComputeDecisionDelay(-time.Second, 0))
+	assert.Equal(t, Interval, ComputeDecisionDelay(Interval, 0))
+	assert.Equal(t, 2*Interval, ComputeDecisionDelay(time.Second, 0))
+	assert.Zero(t, ComputeDecisionDelay(time.Second, 2*Interval), "other reservations must not starve decisions")
 }
 
 // Each history reserves generations as fast as it may, and is then lost. Its successor knows only the anchor.
@@ -80,12 +70,12 @@ func TestLineageStartsAboveEveryLostHistory(t *testing.T) {
 		require.NoError(t, err)
 		// The clock may differ from that of the anchor, but is not set back between two losses.
 		now, sealGeneration := startTime.Add(drawClockError("laterError")), anchor.Generation
+		anchor, debt := anchor.PermitBurst(), -InitialBurst
 		for range rapid.IntRange(1, 4).Draw(t, "lossCount") {
 			lifetime := time.Duration(rapid.Int64Range(int64(Interval), int64(400*day)).Draw(t, "lifetime"))
-			last := sealGeneration + uint64(lifetime/Interval)
-			delay, err := ComputeReservationDelay(last+1, sealGeneration, lifetime)
-			require.NoError(t, err)
-			require.Positive(t, delay, "last is the highest that the rate permits")
+			// This is the highest that the rate permits.
+			last := sealGeneration + uint64((lifetime+MaxDebt-debt)/Interval) + 1
+			debt = MaxDebt
 			// A recovery takes longer than two intervals.
 			now = now.Add(lifetime + 2*Interval)
 			sealGeneration, err = anchor.ComputeGenerationAfterLoss(0, now)

@@ -69,7 +69,9 @@ func (s *apiService) submitChanges(ctx context.Context, message submission.Reque
 	} else {
 		answers, err = s.submitter.SubmitChanges(ctx, message, requests)
 	}
+	var number uint64
 	for index, answer := range answers {
+		number = max(number, answer.Change.GetSnapshot())
 		// Only a repetition has a visible addition. Concurrent attempts share its message.
 		if answer.Change.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE && answer.Change.GetAddedCount() > 0 {
 			answers[index].Change = proto.CloneOf(answer.Change)
@@ -78,7 +80,10 @@ func (s *apiService) submitChanges(ctx context.Context, message submission.Reque
 			view.Unlock()
 		}
 	}
-	return answers, err
+	if err != nil {
+		return answers, err
+	}
+	return answers, s.driver.WaitForSnapshot(ctx, number)
 }
 
 // checkChange makes the checks that depend on the caller or on this scheduler's

@@ -42,10 +42,12 @@ func (c *Catalog) applyInitialize(effect *pb.Initialize) error {
 	if err != nil {
 		return Errorf(Invalid, "%v", err)
 	}
-	if err := c.raiseCommandVersion(effect.GetCommandVersion()); err != nil {
+	c.clusterID = effect.GetClusterId()
+	if err := c.applyCommandVersion(effect.GetCommandVersion()); err != nil {
+		c.clusterID = ""
 		return err
 	}
-	c.clusterID, c.wasCreatedWithParts = effect.GetClusterId(), true
+	c.wasCreatedWithParts = true
 	c.setSettings(initial)
 	return nil
 }

@@ -13,6 +13,8 @@ import (
 type Commit struct {
 	// Number is the snapshot number that the command takes, if it takes one.
 	Number uint64
+	// Generation is the one that an earlier effect of the command has reserved, or zero.
+	Generation uint64
 	// Elapsed is the cluster's committed monotonic time.
 	Elapsed time.Duration
 	// UnixMilliseconds is for display, and selects the periods of usage.
@@ -88,6 +90,14 @@ func (c *Catalog) SetObserver(observer Observer) { c.observer = observer }
 
 // Apply executes one effect atomically. The outcome's record refers to effect, so the caller must not modify it.
 func (c *Catalog) Apply(effect *pb.CatalogEffect, commit Commit) Outcome {
+	outcome := c.applyEffect(effect, commit)
+	if outcome.Record != nil {
+		c.hashRecord(outcome.Record)
+	}
+	return outcome
+}
+
+func (c *Catalog) applyEffect(effect *pb.CatalogEffect, commit Commit) Outcome {
 	if c.clusterID == "" && effect.GetInitialize() == nil {
 		return Outcome{Err: Errorf(Unavailable, "the cluster is not yet initialized")}
 	}
@@ -106,9 +116,12 @@ func (c *Catalog) Apply(effect *pb.CatalogEffect, commit Commit) Outcome {
 		effect = NewRefusalEffect(call, err)
 	}
 	c.sequence++
-	outcome.Record = &pb.CatalogRecord{Sequence: c.sequence, Effect: effect, ElapsedNanoseconds: int64(commit.Elapsed), UnixMilliseconds: commit.UnixMilliseconds}
+	outcome.Record = &pb.CatalogRecord{
+		Sequence: c.sequence, Effect: effect, Generation: c.commit.Generation,
+		ElapsedNanoseconds: int64(commit.Elapsed), UnixMilliseconds: commit.UnixMilliseconds,
+	}
 	if outcome.TakesNumber {
-		outcome.Record.Number = commit.Number
+		outcome.Record.Number = c.commit.Number
 	}
 	return outcome
 }
@@ -118,17 +131,21 @@ func (c *Catalog) Replay(record *pb.CatalogRecord) error {
 	if record.GetSequence() != c.sequence+1 {
 		return fmt.Errorf("catalog record %d does not follow record %d", record.GetSequence(), c.sequence)
 	}
-	outcome := c.Apply(record.GetEffect(), Commit{record.GetNumber(), time.Duration(record.GetElapsedNanoseconds()), record.GetUnixMilliseconds()})
+	outcome := c.applyEffect(record.GetEffect(), Commit{
+		Number: record.GetNumber(), Generation: record.GetGeneration(),
+		Elapsed: time.Duration(record.GetElapsedNanoseconds()), UnixMilliseconds: record.GetUnixMilliseconds(),
+	})
 	// A refusal is recorded as a record_outcome, so that of any other effect would drop an acknowledged change.
 	if outcome.Record == nil || outcome.Err != nil && record.GetEffect().GetRecordOutcome().GetErrorCode() == 0 {
 		return fmt.Errorf("catalog record %d cannot be applied: %w", record.GetSequence(), cmp.Or(outcome.Err, errors.New("its call already has an outcome")))
 	}
+	c.hashRecord(record)
 	return nil
 }
 
 // takeNumber returns the number of the current command, and makes the command take it.
 func (c *Catalog) takeNumber() uint64 {
-	c.outcome.TakesNumber, c.lastNumber = true, c.commit.Number
+	c.outcome.TakesNumber, c.lastNumber = true, max(c.lastNumber, c.commit.Number)
 	return c.commit.Number
 }
 
@@ -218,7 +235,9 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 	case *pb.CatalogEffect_SetExtendedLeaseNames:
 		c.setExtendedLeaseNames(effect.SetExtendedLeaseNames.GetNames())
 	case *pb.CatalogEffect_RaiseCommandVersion:
-		return c.raiseCommandVersion(effect.RaiseCommandVersion)
+		return c.applyCommandVersion(effect.RaiseCommandVersion)
+	case *pb.CatalogEffect_ReserveGeneration:
+		c.reserveGeneration()
 	case *pb.CatalogEffect_RecordCommitAges:
 		c.commitAges = effect.RecordCommitAges
 	default:

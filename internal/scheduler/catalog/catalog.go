@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/base/idtable"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/usage"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -34,6 +35,12 @@ type Catalog struct {
 	// These are described in pb.CatalogHeader, and are constant while the catalog is in use.
 	epochEnds        []*pb.EpochEnd
 	rolledBackNumber uint64
+
+	// These are described in pb.CatalogHistory; see generations.go.
+	lineage           generation.History
+	anchor            generation.Anchor
+	nextReservation   time.Duration
+	firstSealedNumber uint64
 
 	settings settings.Settings
 	// heldRetention is a former, longer retention that is still in force. It was lowered by commit heldSince.
@@ -96,6 +103,8 @@ type limits struct {
 	// Each owner of calls has its own limits, so that no publisher can displace another caller's receipts.
 	// Above ownerTextBytes, the oldest refusals lose their texts, but still stand.
 	ownerReceipts, ownerTextBytes int
+	// recordHashes exceeds every unarchived backlog.
+	recordHashes int
 }
 
 // baseLimits are those of BaseCommandVersion.
@@ -111,6 +120,7 @@ var baseLimits = limits{
 	drainedNames:        100_000,
 	ownerReceipts:       1 << 18, // More than one call can have.
 	ownerTextBytes:      32 << 20,
+	recordHashes:        1 << 20,
 }
 
 // New returns the catalog of a cluster that is not yet initialized.
@@ -124,7 +134,7 @@ func (c *Catalog) ClusterID() string { return c.clusterID }
 // Sequence is that of the last record.
 func (c *Catalog) Sequence() uint64 { return c.sequence }
 
-// LastNumber is the highest snapshot number that an effect has taken.
+// LastNumber is the highest snapshot number that an effect has taken or reserved.
 func (c *Catalog) LastNumber() uint64 { return c.lastNumber }
 
 // LastVersion is the highest version ID issued.

@@ -28,6 +28,8 @@ type changeRow struct {
 	addedBytes    int64
 	// decidedSequence is the record of its decision or of the withdrawal of that, or zero.
 	decidedSequence uint64
+	// generation is the one that this record has reserved, or zero.
+	generation uint64
 	// isWithdrawn is described in withdrawal.go.
 	isWithdrawn bool
 
@@ -63,6 +65,7 @@ func newChange(record *pb.CatalogChange, dataset Dataset) Change {
 	return Change{&changeRow{
 		id: record.GetId(), dataset: dataset, priority: record.GetPriority(), state: pb.ChangeState_CHANGE_STATE_PENDING,
 		newObjects: record.GetNewObjects(), decidedSequence: record.GetDecidedSequence(), isWithdrawn: record.GetWithdrawn(),
+		generation:     record.GetGeneration(),
 		deletesDataset: record.GetId() != 0 && record.GetId() == dataset.deletedBy,
 		requestedKeys:  newKeySet(record.GetRequestedRanges()), unstampedKeys: newKeySet(record.GetUnstampedRanges()),
 		needsRows: record.GetNeedsRows(), reverts: record.GetReverts(), skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(),
@@ -79,7 +82,7 @@ func (c Change) toRecord() *pb.CatalogChange {
 		RequestedRanges: encodeRanges(c.requestedKeys), UnstampedRanges: encodeRanges(c.unstampedKeys),
 		DecidedSequence: c.decidedSequence, Withdrawn: c.isWithdrawn, NewObjects: c.newObjects, NeedsRows: c.needsRows, Reverts: c.reverts,
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt,
-		MergedIds: c.mergedIDs, SharedCount: c.sharedCount, SharedChanges: c.sharedChanges,
+		MergedIds: c.mergedIDs, SharedCount: c.sharedCount, SharedChanges: c.sharedChanges, Generation: c.generation,
 		Writer: c.writer, FinalizedKey: c.finalizedKey, RequestedEnd: c.requestedEnd, Compaction: c.isCompaction,
 	}
 }
@@ -197,7 +200,7 @@ func (c *Catalog) applyDecideChange(id uint64) error {
 		return err
 	}
 	c.preserveChange(change)
-	change.decidedSequence = c.sequence + 1
+	change.decidedSequence, change.generation = c.sequence+1, c.reserveGeneration()
 	c.updateChangeDigest(change)
 	c.observer.OnChangeUpdated(change)
 	return nil
@@ -220,7 +223,7 @@ func (c *Catalog) applyPublishChange(id uint64) error {
 }
 
 func (c *Catalog) publishChange(change Change) {
-	number, dataset := c.takeNumber(), change.dataset
+	number, dataset := c.takeChangeNumber(change), change.dataset
 	if change.deletesDataset {
 		c.preserveChange(change)
 		change.removes = slices.Collect(dataset.visible.Values())
@@ -233,7 +236,7 @@ func (c *Catalog) publishChange(change Change) {
 		dataset.visible.Delete(version.start)
 		dataset.accountVisible(version, -1)
 		c.updateVersion(version, func() { version.markReplaced(number) })
-		c.replaceParts(version)
+		c.replaceParts(version, number)
 	}
 	for _, version := range change.adds {
 		if !keepsFormat && !restoresFormat && dataset.visibleBytes == 0 && version.size > 0 {
@@ -256,7 +259,7 @@ func (c *Catalog) publishChange(change Change) {
 	if restoresFormat {
 		c.setDatasetFormat(dataset, dataset.selectRestoredFormat())
 	}
-	c.stampKeys(change, change.writer.GetName())
+	c.stampKeys(change, number, change.writer.GetName())
 	c.advanceFinalizedKey(change)
 	if change.deletesDataset {
 		dataset.writerRanges = nil
@@ -288,8 +291,12 @@ func (c *Catalog) applyCancelChange(effect *pb.CancelChange) error {
 
 // cancelChange stamps the keys, so that a retry of the change's job is refused. It completes outcome.
 func (c *Catalog) cancelChange(change Change, outcome *pb.Change) {
-	outcome.State, outcome.Snapshot = pb.ChangeState_CHANGE_STATE_CANCELLED, c.takeNumber()
-	c.stampKeys(change, "")
+	c.cancelChangeAt(change, outcome, c.takeStampNumber())
+}
+
+func (c *Catalog) cancelChangeAt(change Change, outcome *pb.Change, number uint64) {
+	outcome.State, outcome.Snapshot = pb.ChangeState_CHANGE_STATE_CANCELLED, number
+	c.stampKeys(change, number, "")
 	c.abortChange(change, outcome)
 }
 

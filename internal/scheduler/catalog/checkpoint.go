@@ -98,7 +98,7 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 		catalog: c, commandVersion: c.commandVersion,
 		header: &pb.CatalogHeader{
 			ClusterId: c.clusterID, Sequence: c.sequence, LastNumber: c.lastNumber, LastVersion: c.lastVersion, LastChange: c.lastChange, LastDataset: c.lastDataset,
-			CommitAges: c.commitAges, ServedBatches: c.servedBatches,
+			History: c.encodeLineage(), CommitAges: c.commitAges, ServedBatches: c.servedBatches,
 			Settings: c.settings.ToProto(), HeldRetentionNanoseconds: int64(c.heldRetention), HeldSince: c.heldSince,
 			RevokedNodes: c.revoked, DrainedWorkers: c.drained.byAge.Values(), Archive: c.archive, EpochStart: c.epochStart, LostHistories: c.lostHistories,
 			EpochEnds: c.epochEnds, RolledBackNumber: c.rolledBackNumber, NodeHasReported: c.hasNodeReported,

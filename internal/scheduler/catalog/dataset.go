@@ -192,23 +192,34 @@ func (c *Catalog) Datasets() iter.Seq[Dataset] {
 }
 
 // RoutedDataset returns what gateways may know under name, or zero. That can be a deleted dataset, and never
-// one whose creation a recovery would undo.
-func (c *Catalog) RoutedDataset(name string, archivedSequence uint64) Dataset {
+// one whose creation a recovery would undo, or that follows the snapshot number.
+func (c *Catalog) RoutedDataset(name string, archivedSequence, number uint64) Dataset {
 	dataset, found := c.datasetsByName.Get(name)
-	if found && dataset.createdSequence > archivedSequence {
+	if found && (dataset.createdSequence > archivedSequence || dataset.createdAt > number) {
 		return dataset.predecessor
 	}
 	return dataset
 }
 
 // RoutedDatasets iterates in name order over the results of RoutedDataset.
-func (c *Catalog) RoutedDatasets(archivedSequence uint64) iter.Seq[Dataset] {
+func (c *Catalog) RoutedDatasets(archivedSequence, number uint64) iter.Seq[Dataset] {
 	return func(yield func(Dataset) bool) {
 		c.datasetsByName.Scan(func(name string, _ Dataset) bool {
-			dataset := c.RoutedDataset(name, archivedSequence)
+			dataset := c.RoutedDataset(name, archivedSequence, number)
 			return dataset.IsZero() || yield(dataset)
 		})
 	}
+}
+
+// ListDatasetsCreatedAfter returns those whose creation follows the snapshot number, newest first.
+func (c *Catalog) ListDatasetsCreatedAfter(number uint64) (datasets []Dataset) {
+	for _, dataset := range c.datasets.Reverse {
+		if dataset.createdAt <= number {
+			break
+		}
+		datasets = append(datasets, dataset)
+	}
+	return datasets
 }
 
 // RequireDataset returns a NotFound error unless the named dataset exists and accepts changes.

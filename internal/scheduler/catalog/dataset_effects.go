@@ -145,7 +145,7 @@ func (c *Catalog) applyCreateDataset(definition *pb.Dataset, call *pb.Call) erro
 		record.PreviousDeletion = existing.deletedBy
 	}
 	c.lastDataset++
-	record.Id, record.CreatedAt, record.CreatedSequence = c.lastDataset, c.takeNumber(), c.sequence+1
+	record.Id, record.CreatedAt, record.CreatedSequence = c.lastDataset, c.takeStampNumber(), c.sequence+1
 	c.reportDataset(c.addDataset(record))
 	return nil
 }
@@ -217,6 +217,7 @@ func (c *Catalog) applyDeleteDataset(effect *pb.DeleteDataset) error {
 	dataset.deletedBy = c.lastChange
 	change := newChange(&pb.CatalogChange{
 		Id: c.lastChange, Author: effect.GetAuthor(), SubmittedAtUnixMilliseconds: c.commit.UnixMilliseconds, DecidedSequence: c.sequence + 1,
+		Generation: c.reserveGeneration(),
 	}, dataset)
 	c.linkChange(change)
 	for _, writer := range c.listStoredWriters(dataset.name) {

@@ -42,6 +42,7 @@ func (c Change) computeDigest() uint64 {
 		return 0
 	}
 	hash := hashFields(0, c.id, c.decidedSequence, c.reverts, packFlags(c.newObjects, c.isWithdrawn, c.needsRows))
+	hash += c.generation
 	for _, keys := range []keySet{c.requestedKeys, c.unstampedKeys} {
 		hash = hashFields(hash, uint64(len(keys)))
 		for _, element := range keys {

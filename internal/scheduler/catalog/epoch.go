@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -80,13 +81,43 @@ func NewEndRecoveryEffect() *pb.CatalogEffect {
 // Epoch is that of the snapshot numbers and IDs that are being issued.
 func (c *Catalog) Epoch() uint64 { return nodeprotocol.GetEpoch(c.lastNumber) }
 
-func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
+// takeEpochNumber returns the first number of the epoch that effect begins.
+func (c *Catalog) takeEpochNumber(effect *pb.BeginEpoch) (uint64, error) {
+	if c.HasGenerations() {
+		return c.appendSeal(effect)
+	}
 	if epoch := nodeprotocol.GetEpoch(c.commit.Number); epoch <= c.Epoch() {
-		return Errorf(Conflict, "epoch %d does not follow epoch %d", epoch, c.Epoch())
+		return 0, Errorf(Conflict, "epoch %d does not follow epoch %d", epoch, c.Epoch())
+	}
+	return c.takeNumber(), nil
+}
+
+// listChangesByDecision returns the pending changes in the order in which a leader would end them.
+func (c *Catalog) listChangesByDecision() []Change {
+	changes := c.pendingChanges.Values()
+	if c.HasGenerations() {
+		// The deletion of a dataset follows the end of its other changes.
+		getRank := func(change Change) uint64 {
+			if change.IsDecisionInForce() {
+				return change.decidedSequence
+			}
+			return 0
+		}
+		slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(getRank(a), getRank(b)) })
+	}
+	return changes
+}
+
+func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
+	first, err := c.takeEpochNumber(effect)
+	if err != nil {
+		return err
 	}
 	hasLostHistory := effect.GetLastKnownNumber() != 0
-	first := c.takeNumber()
-	c.epochStart, c.lastVersion, c.lastChange, c.lastDataset = first, first, first, first
+	c.epochStart = first
+	for _, lastID := range []*uint64{&c.lastVersion, &c.lastChange, &c.lastDataset} {
+		*lastID = max(first, *lastID+generation.SealIDGap)
+	}
 	if c.recoveredSequence = cmp.Or(c.recoveredSequence, c.sequence); hasLostHistory {
 		c.recoveredSequence = math.MaxUint64
 		c.lostHistories = append(slices.Clip(c.lostHistories), &pb.LostHistory{LastKnownNumber: effect.GetLastKnownNumber(), NextNumber: first})
@@ -94,7 +125,7 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 	if c.heldSince != 0 {
 		c.heldSince = first
 	}
-	for _, change := range c.pendingChanges.Values() {
+	for _, change := range c.listChangesByDecision() {
 		switch {
 		case !change.IsPending():
 			// It has ended with an earlier change of its writer.
@@ -115,5 +146,5 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 }
 
 func (c *Catalog) isLostNumber(number uint64) bool {
-	return ContainsNumber(ListLostNumbers(c.lostHistories, c.epochEnds), number)
+	return ContainsNumber(c.ListLostNumbers(), number)
 }

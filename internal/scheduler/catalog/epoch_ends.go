@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -81,9 +82,16 @@ func (c *Catalog) FindSequenceRollback(epoch, sequence uint64) uint64 {
 	return 0
 }
 
-// ListLostNumbers is the function of that name for this catalog.
+// ListLostNumbers is the function of that name for this catalog, with the generations that seals have skipped.
 func (c *Catalog) ListLostNumbers() []*pb.NumberRange {
-	return ListLostNumbers(c.lostHistories, c.epochEnds)
+	ranges := ListLostNumbers(c.lostHistories, c.epochEnds)
+	// The numbers before the first seal are those of an earlier release.
+	for _, seal := range c.lineage.Seals[min(1, len(c.lineage.Seals)):] {
+		if first := generation.GetFirstNumber(seal.PreviousGeneration + 1); seal.PreviousGeneration+1 < seal.Generation {
+			ranges = append(ranges, &pb.NumberRange{First: first, Last: generation.GetFirstNumber(seal.Generation) - 1})
+		}
+	}
+	return ranges
 }
 
 // ListLostNumbers returns the numbers of the accepted losses, and those that a recovery has skipped, which only another history can have issued.
@@ -93,7 +101,7 @@ func ListLostNumbers(losses []*pb.LostHistory, ends []*pb.EpochEnd) (ranges []*p
 	}
 	for _, end := range ends {
 		// The number before an epoch's first is valid: gateways give it for a version that the recovery has replaced.
-		if first := (nodeprotocol.GetEpoch(end.GetEpochStart()) + 1) << nodeprotocol.EpochShift; first+1 < end.GetNextStart() {
+		if first := (nodeprotocol.GetEpoch(end.GetLastNumber()) + 1) << nodeprotocol.EpochShift; first+1 < end.GetNextStart() {
 			ranges = append(ranges, &pb.NumberRange{First: first, Last: end.GetNextStart() - 2})
 		}
 	}

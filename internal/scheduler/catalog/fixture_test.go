@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -47,6 +48,16 @@ func (f *fixture) applyEffect(effect *pb.CatalogEffect) Outcome {
 	if outcome.TakesNumber {
 		f.number++
 	}
+	// A generation without a decision is published at once, and a decision's with its change.
+	if f.HasGenerations() && outcome.Record != nil {
+		published := f.LastNumber()
+		for change := range f.PendingChanges() {
+			if change.IsDecided() {
+				published = min(published, generation.GetFirstNumber(change.Generation()-1))
+			}
+		}
+		f.number = max(f.number, published)
+	}
 	if outcome.Record != nil {
 		f.records = append(f.records, outcome.Record)
 	}
@@ -80,7 +91,10 @@ func (f *fixture) deleteDataset() {
 
 func (f *fixture) beginEpoch(lastKnownNumber uint64) {
 	f.number = (nodeprotocol.GetEpoch(f.number)+1)<<nodeprotocol.EpochShift - 1
-	f.mustApply(NewEpochEffect(lastKnownNumber))
+	effect := NewEpochEffect(lastKnownNumber)
+	seal := effect.GetBeginEpoch()
+	seal.SealId, seal.MinGeneration, seal.StartsLineage = f.number, generation.GetGeneration(f.number+1), lastKnownNumber != 0
+	f.mustApply(effect)
 }
 
 func (f *fixture) submitRequest(request *pb.ChangeRequest) (*pb.Change, error) {
@@ -122,9 +136,19 @@ func (f *fixture) completeChange(id uint64) *pb.Change {
 		if !change.IsDecided() {
 			f.mustApply(NewDecideEffect(id))
 		}
-		f.mustApply(NewPublishEffect(id))
+		f.publishDecisionsUpTo(change.DecidedSequence(), id)
 	}
 	return f.getStatus(id)
+}
+
+// publishDecisionsUpTo publishes the change with lastID. Generations are published in order, so earlier ones precede it.
+func (f *fixture) publishDecisionsUpTo(sequence, lastID uint64) {
+	f.t.Helper()
+	for _, change := range f.listChangesByDecision() {
+		if change.id == lastID || f.HasGenerations() && change.IsDecisionInForce() && change.decidedSequence <= sequence {
+			f.mustApply(NewPublishEffect(change.id))
+		}
+	}
 }
 
 // publishRequest bases request on the current snapshot, and makes it visible.

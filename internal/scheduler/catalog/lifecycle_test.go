@@ -36,8 +36,8 @@ func TestGatewaysSeeNoCreationOrDeletionOfADatasetBeforeItIsArchived(t *testing.
 	t.Parallel()
 	f := newFixture(t)
 	former := f.Dataset(datasetName)
-	assert.Empty(t, slices.Collect(f.RoutedDatasets(f.Sequence()-1)))
-	assert.Equal(t, former.ID(), f.RoutedDataset(datasetName, f.Sequence()).ID())
+	assert.Empty(t, slices.Collect(f.RoutedDatasets(f.Sequence()-1, f.number)))
+	assert.Equal(t, former.ID(), f.RoutedDataset(datasetName, f.Sequence(), f.number).ID())
 
 	decided, undecided := f.mustSubmit(newAddition(newChunk("A", 0, 10))), f.mustSubmit(newAddition(newChunk("B", 10, 20)))
 	f.mustApply(NewDecideEffect(decided.GetId()))
@@ -54,8 +54,8 @@ func TestGatewaysSeeNoCreationOrDeletionOfADatasetBeforeItIsArchived(t *testing.
 	f.deleteDataset()
 	assert.Equal(t, Replaced, f.Version(decided.GetFirstVersion()).phase)
 	f.createDataset(&pb.Dataset{Name: datasetName, KeyField: "height"})
-	assert.True(t, f.RoutedDataset(datasetName, f.Sequence()-1).IsDeleted())
-	assert.Equal(t, "height", f.RoutedDataset(datasetName, f.Sequence()).keyField)
+	assert.True(t, f.RoutedDataset(datasetName, f.Sequence()-1, f.number).IsDeleted())
+	assert.Equal(t, "height", f.RoutedDataset(datasetName, f.Sequence(), f.number).keyField)
 	assert.Equal(t, "key", f.Version(decided.GetFirstVersion()).GetKeyField())
 }
 
@@ -69,12 +69,13 @@ func TestEpochContinuesIDsAndRestartsTheRetentionHold(t *testing.T) {
 	f.mustApply(NewArchiveEffect("s3://bucket/archive"))
 	decided := f.mustSubmit(newAddition(newChunk("A", 0, 10)))
 	f.mustApply(NewDecideEffect(decided.GetId()))
-	require.ErrorContains(t, f.applyEffect(NewEpochEffect(0)).Err, "does not follow epoch 0")
+	decidedNumber := f.LastNumber()
 	f.Catalog = f.copyCatalog()
 	f.beginEpoch(0)
 
 	first := f.number
-	assert.Equal(t, []uint64{first, first, first}, []uint64{f.EpochStart(), f.RetentionHold(), f.getStatus(decided.GetId()).GetSnapshot()})
+	assert.Equal(t, []uint64{first, first}, []uint64{f.EpochStart(), f.RetentionHold()})
+	assert.Equal(t, decidedNumber, f.getStatus(decided.GetId()).GetSnapshot(), "it keeps its own generation")
 	next := f.mustSubmit(newAddition(newChunk("B", 10, 20)))
 	assert.Equal(t, []uint64{first + 1, first + 1}, []uint64{next.GetId(), next.GetFirstVersion()})
 	assert.True(t, f.IsRevoked("worker-1") && f.IsDrained("worker-2"))
@@ -237,8 +238,8 @@ func TestCancellationOfAnEndedChangeStampsNothing(t *testing.T) {
 	f := newFixture(t)
 	visible, cancelled := f.publishRequest(newAddition(newChunk("A", 0, 10))), f.mustSubmit(newAddition(newChunk("B", 10, 20)))
 	assert.ErrorContains(t, f.applyEffect(NewCancelEffect(visible.GetId(), "admin")).Err, "has already ended")
-	assert.True(t, f.mustApply(NewCancelEffect(cancelled.GetId(), "admin")).TakesNumber)
-	assert.False(t, f.mustApply(NewCancelEffect(cancelled.GetId(), "admin")).TakesNumber)
+	assert.NotZero(t, f.mustApply(NewCancelEffect(cancelled.GetId(), "admin")).Record.GetGeneration())
+	assert.Zero(t, f.mustApply(NewCancelEffect(cancelled.GetId(), "admin")).Record.GetGeneration())
 }
 
 func TestDeletedDatasetIsCreatedAgainOnlyByALaterCallWithAnID(t *testing.T) {

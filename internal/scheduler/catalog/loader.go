@@ -164,6 +164,7 @@ func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
 	c.commitAges, c.servedBatches = header.GetCommitAges(), header.GetServedBatches()
 	c.arePartsEnabled, c.wasCreatedWithParts = header.GetPartsEnabled(), header.GetCreatedWithParts()
 	c.hasNodeReported = header.GetNodeHasReported()
+	c.loadLineage(header.GetHistory())
 	for _, name := range header.GetDrainedWorkers() {
 		c.drained.addElement(name, c.limits.drainedNames)
 	}

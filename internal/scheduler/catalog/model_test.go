@@ -145,6 +145,11 @@ func (m *model) backUpOrRestore() {
 func (m *model) beginJob() {
 	job := &modelJob{request: &pb.ChangeRequest{Dataset: datasetName, AllowShrink: true}, contents: map[int]string{}}
 	if m.random.IntN(4) > 0 {
+		// A cancellation is answered once its generation is published, which follows the earlier decisions.
+		if unpublished, _ := m.Dataset(datasetName).listStampsAbove(keySet{allKeys}, m.number); len(unpublished) > 0 {
+			m.publishDecisionsUpTo(m.Sequence(), 0)
+			m.observeEndedChanges()
+		}
 		job.request.BasedOn, job.seen, job.baseDataset = new(m.number), m.keys, m.dataset
 	}
 	for _, key := range m.random.Perm(modelKeyCount)[:1+m.random.IntN(3)] {

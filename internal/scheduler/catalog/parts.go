@@ -153,12 +153,12 @@ func (c *Catalog) publishParts(version Version) {
 }
 
 // replaceParts starts the retention of the parts through which a visible version has been read, if any.
-func (c *Catalog) replaceParts(version Version) {
+func (c *Catalog) replaceParts(version Version, number uint64) {
 	if !version.HasParts() {
 		return
 	}
 	for _, part := range c.listParts(version) {
-		c.updateVersion(part, func() { part.markReplaced(c.takeNumber()) })
+		c.updateVersion(part, func() { part.markReplaced(number) })
 	}
 }
 
@@ -167,7 +167,7 @@ func (c *Catalog) applyJoinParts(id uint64) error {
 	if version.IsZero() || version.Phase() != Visible || !version.HasParts() {
 		return Errorf(Conflict, "version %d is not a visible version with parts", id)
 	}
-	c.replaceParts(version)
+	c.replaceParts(version, c.takeNumber())
 	c.updateDetails(version, &pb.VersionDetails{FirstPart: version.getDetails().GetFirstPart(), PartCount: version.getDetails().GetPartCount(), Joined: true})
 	return nil
 }

@@ -103,9 +103,11 @@ func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author 
 		return Resolution{Work: r.work}, err
 	}
 	change.author = author
+	resolvedNumber := r.getResolvedNumber(change)
 	effect := &pb.SubmitChange{
-		Change: change.toRecord(), Base: r.getEffectBase(), ResolvedNumber: r.number, ResolvedFormat: r.dataset.GetExpectedFormat(),
-		Supersede: r.supersededID, Receipt: newIdempotencyReceipt(r.request),
+		Change: change.toRecord(), Base: r.getEffectBase(resolvedNumber), ResolvedNumber: resolvedNumber,
+		ResolvedFormat: r.dataset.GetExpectedFormat(),
+		Supersede:      r.supersededID, Receipt: newIdempotencyReceipt(r.request),
 	}
 	effect.Change.Adds = nil
 	change.summarizeVersions()

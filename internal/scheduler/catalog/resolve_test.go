@@ -65,7 +65,7 @@ func TestConflictNamesTheKeysTheSnapshotAndTheAuthor(t *testing.T) {
 		Snapshot: first.GetSnapshot(), Change: first.GetId(), Author: "pipeline",
 	}, conflict)
 	request.BasedOn = new(first.GetSnapshot())
-	f.requireRefusal(request, KeyConflict, `keys 10:20 of dataset "events" were decided in snapshot 4 by admin (the cancellation of change 2), after the base 3. `+
+	f.requireRefusal(request, KeyConflict, `keys 10:20 of dataset "events" were decided in snapshot 4194304 by admin (the cancellation of change 2), after the base 3145728. `+
 		"Nothing was changed; to replace them, read the data again, and pass the snapshot of that read as --based-on")
 	request.BasedOn = new(cancelled.GetSnapshot())
 	f.mustSubmit(request)

@@ -34,7 +34,7 @@ type Rollback struct {
 
 // PublishDecidedChanges completes the catalog of a backup, which no state machine holds.
 func (c *Catalog) PublishDecidedChanges() {
-	for _, change := range c.pendingChanges.Values() {
+	for _, change := range c.listChangesByDecision() {
 		if change.isWithdrawn {
 			c.Apply(NewReopenEffect(change.id), Commit{Number: c.lastNumber})
 		} else if change.IsDecided() {

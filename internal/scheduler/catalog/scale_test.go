@@ -17,6 +17,7 @@ func TestStateStaysBoundedUnderAppendsAndDeletions(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.limits.deletedRanges, f.limits.endedChanges, f.limits.unchangedChanges, f.limits.collectedUploads = 16, 32, 32, 32
+	f.limits.recordHashes = 32
 	f.publishRequest(newDeletion(1<<50, 1<<51))
 	var sizes []int
 	for index := range int64(4000) {
@@ -63,7 +64,8 @@ func newLargeAddition(label string, chunkCount int64) *pb.ChangeRequest {
 func TestWorkOfALargeChangeIsLinear(t *testing.T) {
 	t.Parallel()
 	const chunkCount = 100_000
-	f := &fixture{Catalog: newFixture(t).copyCatalog(), t: t, number: 2}
+	f := &fixture{Catalog: newFixture(t).copyCatalog(), t: t}
+	f.number = f.LastNumber()
 	submitRequest := func(request *pb.ChangeRequest) uint64 {
 		request.BasedOn, request.SkipConflicts = new(f.number), len(request.GetReplace()) == 0
 		resolution, err := f.ResolveChange(request, "", f.number)

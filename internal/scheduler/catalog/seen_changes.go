@@ -142,9 +142,22 @@ func (r *resolver) hasSeenDecisions() bool {
 
 // getEffectBase returns pb.SubmitChange.Base. Seen changes and versions have stamps above the request's base, so
 // the effect relies on its resolution, and is stale once any of its keys is decided again.
-func (r *resolver) getEffectBase() uint64 {
+func (r *resolver) getEffectBase(resolvedNumber uint64) uint64 {
 	if r.hasSeenDecisions() {
-		return r.number
+		return resolvedNumber
 	}
 	return r.base
+}
+
+// getResolvedNumber returns pb.SubmitChange.ResolvedNumber. The resolution has also seen the stamps whose generation
+// is not yet published, and each later stamp of these keys is higher.
+func (r *resolver) getResolvedNumber(change Change) uint64 {
+	number := r.number
+	if r.catalog.lastNumber > number {
+		unpublished, _ := r.dataset.listStampsAbove(change.requestedKeys, number)
+		for _, entry := range unpublished {
+			number = max(number, entry.stamp.number)
+		}
+	}
+	return number
 }

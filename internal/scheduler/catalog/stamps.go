@@ -60,11 +60,10 @@ func (d Dataset) listStampsAbove(keys keySet, number uint64) (newer []stampedRan
 
 func (c Change) listStampedKeys() keySet { return c.requestedKeys.subtractSet(c.unstampedKeys) }
 
-// stampKeys stamps the requested keys of change with the current commit. writer may alter them again, if not empty.
-func (c *Catalog) stampKeys(change Change, writer string) {
-	dataset := change.dataset
+// stampKeys stamps the requested keys of change with number. writer may alter them again, if not empty.
+func (c *Catalog) stampKeys(change Change, number uint64, writer string) {
+	dataset, value := change.dataset, stamp{number, change.id}
 	for _, keys := range change.listStampedKeys() {
-		value := stamp{c.takeNumber(), change.id}
 		dataset.clearDeletedRanges(keys)
 		dataset.setStampWriter(keys, writer)
 		for segment, version := range dataset.iterateSegments(keys) {

@@ -62,7 +62,8 @@ func (c *Catalog) addChange(change Change, effect *pb.SubmitChange) error {
 	}
 	c.lastChange++
 	change.id, change.submittedAt = c.lastChange, c.commit.UnixMilliseconds
-	if superseded := c.PendingChange(effect.GetSupersede()); !superseded.IsZero() {
+	superseded := c.PendingChange(effect.GetSupersede())
+	if !superseded.IsZero() {
 		c.supersedeChange(superseded, change)
 	}
 	c.cancelYieldingCompactions(change)
@@ -82,11 +83,13 @@ func (c *Catalog) addChange(change Change, effect *pb.SubmitChange) error {
 		c.observer.OnChangeUpdated(change)
 		return nil
 	}
-	c.stampKeys(change, change.writer.GetName())
-	c.advanceFinalizedKey(change)
 	outcome := &pb.Change{State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: effect.GetResolvedNumber()}
-	if c.outcome.TakesNumber {
-		outcome.Snapshot = c.commit.Number
+	if len(change.listStampedKeys()) > 0 || !superseded.IsZero() {
+		outcome.Snapshot = c.takeStampNumber()
+	}
+	c.stampKeys(change, outcome.GetSnapshot(), change.writer.GetName())
+	if c.advanceFinalizedKey(change); c.outcome.TakesNumber {
+		outcome.Snapshot = max(outcome.GetSnapshot(), c.commit.Number)
 	}
 	c.endChange(change, outcome)
 	return nil

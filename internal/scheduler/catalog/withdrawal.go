@@ -5,8 +5,8 @@ import (
 )
 
 // This file undoes the decision of a change, in two steps. The withdrawal forbids its publication. A
-// recovery from an archive without that record would still publish it, so it stays decided until the record
-// is archived. It is then reopened, and can again fail, be cancelled, be superseded or give up its replicas.
+// recovery from an archive without that record would still publish it, so it stays decided until the withdrawal's
+// generation is published. It is then reopened, and can again fail, be cancelled, be superseded or give up its replicas.
 
 // NewWithdrawEffect withdraws the decision of a change.
 func NewWithdrawEffect(changeID uint64) *pb.CatalogEffect {
@@ -37,7 +37,7 @@ func (c *Catalog) applyWithdrawDecision(id uint64) error {
 
 func (c *Catalog) withdrawDecision(change Change) {
 	c.preserveChange(change)
-	change.isWithdrawn, change.decidedSequence = true, c.sequence+1
+	change.isWithdrawn, change.decidedSequence, change.generation = true, c.sequence+1, c.reserveGeneration()
 	c.updateChangeDigest(change)
 	c.observer.OnChangeUpdated(change)
 }
@@ -54,10 +54,11 @@ func (c *Catalog) applyReopenChange(id uint64) error {
 // reopenChange ends a change that only its decision has kept pending.
 func (c *Catalog) reopenChange(change Change) {
 	c.preserveChange(change)
-	change.isWithdrawn, change.decidedSequence = false, 0
+	withdrawn := *change.changeRow
+	change.isWithdrawn, change.decidedSequence, change.generation = false, 0, 0
 	c.updateChangeDigest(change)
 	if change.dataset.deletedBy != 0 {
-		c.cancelChange(change, &pb.Change{Error: deletedDatasetMessage})
+		c.cancelChangeAt(change, &pb.Change{Error: deletedDatasetMessage}, c.takeChangeNumber(Change{&withdrawn}))
 		return
 	}
 	for _, version := range change.adds {

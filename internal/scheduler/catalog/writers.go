@@ -182,7 +182,7 @@ func (c *Catalog) advanceWriters(change Change) {
 		for _, writer := range c.listStoredWriters(change.dataset.name) {
 			c.interruptWriter(writer, change, &pb.WriterStop{
 				Reason:   fmt.Sprintf("change %d has restored a backup. To resume, "+readAgainRemedy, change.id),
-				Snapshot: c.takeNumber(),
+				Snapshot: c.takeStampNumber(),
 			})
 		}
 	}

@@ -42,7 +42,23 @@ func Encode(writer io.Writer, view *placement.Checkpoint, lock sync.Locker) erro
 
 // EncodeCatalog is like Encode, but writes only the catalog, for DecodeCatalog.
 func EncodeCatalog(writer io.Writer, view *placement.Checkpoint, lock sync.Locker) error {
-	return encodeFormat(writer, backupFormat, catalog.BaseCommandVersion, joinRecords(view.CatalogRecords(lock), slices.Values([]*pb.CheckpointRecord{})))
+	records := omitOlderHashes(view.CatalogRecords(lock))
+	return encodeFormat(writer, backupFormat, catalog.BaseCommandVersion, joinRecords(records, slices.Values([]*pb.CheckpointRecord{})))
+}
+
+// omitOlderHashes keeps the last hash of the catalog's history, which is enough to continue it.
+func omitOlderHashes(records iter.Seq[*pb.CatalogCheckpointRecord]) iter.Seq[*pb.CatalogCheckpointRecord] {
+	return func(yield func(*pb.CatalogCheckpointRecord) bool) {
+		for record := range records {
+			if hashes := record.GetHeader().GetHistory().GetHashes(); len(hashes) > 1 {
+				record = proto.CloneOf(record)
+				record.GetHeader().GetHistory().Hashes = hashes[len(hashes)-1:]
+			}
+			if !yield(record) {
+				return
+			}
+		}
+	}
 }
 
 // EncodeRecords is Encode for the state that the given records describe.

@@ -86,9 +86,24 @@ func (d *Driver) CommitEffect(ctx context.Context, effect *pb.CatalogEffect) (ca
 		return outcome, err
 	}
 	if action := describeUrgentAction(effect); action != "" && err == nil {
-		return outcome, d.waitUntilDurable(ctx, d.getSequence(), action)
+		err = d.waitUntilDurable(ctx, d.getSequence(), action)
+	} else {
+		err = cmp.Or(d.WaitForArchive(ctx), err)
 	}
-	return outcome, cmp.Or(d.WaitForArchive(ctx), err)
+	if err != nil {
+		return outcome, err
+	}
+	return outcome, d.WaitForSnapshot(ctx, d.getStampNumber(effect, outcome))
+}
+
+// getStampNumber returns the least base that has seen a cancellation or the creation of a dataset, or zero.
+func (d *Driver) getStampNumber(effect *pb.CatalogEffect, outcome catalog.Outcome) uint64 {
+	view := d.Lock()
+	defer view.Unlock()
+	if dataset := view.Catalog().Dataset(effect.GetCreateDataset().GetName()); !dataset.IsZero() {
+		return dataset.CreatedAt()
+	}
+	return outcome.Change.GetSnapshot()
 }
 
 // stampCommand adds the time that a change's status shows, and that selects the hour of usage.

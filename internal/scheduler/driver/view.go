@@ -101,15 +101,22 @@ func ReadSnapshot[Response any](ctx context.Context, d *Driver, read func(View) 
 }
 
 // WaitForSnapshot returns once this scheduler no longer holds the snapshot number back from its gateways.
+// The number of a stamp may still be unpublished. That wait has a timeout, since a lower base only causes a conflict.
 func (d *Driver) WaitForSnapshot(ctx context.Context, number uint64) error {
-	for {
+	timer := time.NewTimer(archiveFailureTimeout)
+	defer timer.Stop()
+	for hasTimedOut := false; ; {
 		view := d.Lock()
-		isHeld, progress := view.Core.IsSnapshotHeld(number), view.WatchProgress()
-		if view.Unlock(); !isHeld {
+		isAwaited := view.Core.IsSnapshotHeld(min(number, view.State.Number())) ||
+			number > view.State.Number() && !hasTimedOut && view.Core.GetArchiveFailure() == nil
+		progress := view.WatchProgress()
+		if view.Unlock(); !isAwaited {
 			return nil
 		}
 		select {
 		case <-progress:
+		case <-timer.C:
+			hasTimedOut = true
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-d.process.Context.Done():

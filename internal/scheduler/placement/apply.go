@@ -53,8 +53,13 @@ func (s *State) Apply(term uint64, command *pb.Command) *Result {
 	result := s.beginTransaction()
 	s.transaction.unixMilliseconds = command.GetUnixMilliseconds()
 	if result.Err = s.checkFence(command.GetCycle()); result.Err == nil {
+		result.Err = s.checkRemainingSteps(command)
+	}
+	if result.Err == nil {
 		s.raiseArchivedSequence(command.GetArchivedSequence())
+		s.publishGenerations(0)
 		result.Err = s.dispatchCommand(command)
+		s.reserveRollover()
 	}
 	s.commitTransaction()
 	if result.Delta != nil && command.GetCycle() == nil && s.CommandVersion() >= 6 {
@@ -65,9 +70,11 @@ func (s *State) Apply(term uint64, command *pb.Command) *Result {
 
 func (s *State) dispatchCommand(command *pb.Command) error {
 	if version := command.GetCommandVersion(); version > s.CommandVersion() && s.ClusterID() != "" {
-		s.applyEffect(catalog.NewRaiseEffect(version))
+		if err := s.raiseCommandVersion(version); err != nil {
+			return err
+		}
 		// A scheduler of v0.4.0 has sent these without their former key fields, which no checksum covers.
-		for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence()) {
+		for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence(), s.transaction.number) {
 			if len(dataset.ToRouting().GetFormerKeyFields()) > 0 {
 				s.touchDataset(dataset)
 			}

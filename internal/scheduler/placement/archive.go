@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math"
 	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -15,24 +14,9 @@ func (s *State) ArchivedSequence() uint64 { return s.catalog.Sequence() - uint64
 // UnarchivedRecords returns the records after ArchivedSequence. The slice and its elements are never modified.
 func (s *State) UnarchivedRecords() []*pb.CatalogRecord { return slices.Clip(s.unarchived) }
 
-// HasDecidedChanges reports whether a change is decided and not yet visible.
-func (s *State) HasDecidedChanges() bool { return s.decidedChanges.Len() > 0 }
-
-// FindFirstDecidedSequence returns the record of the oldest decision that is neither published nor withdrawn, or math.MaxUint64.
-func (s *State) FindFirstDecidedSequence() uint64 {
-	first := uint64(math.MaxUint64)
-	s.decidedChanges.Scan(func(_ uint64, change Change) bool {
-		if change.IsDecisionInForce() {
-			first = min(first, change.DecidedSequence())
-		}
-		return true
-	})
-	return first
-}
-
-// HasUnroutedRecords reports whether a command with archivedSequence would change the snapshot.
+// HasUnroutedRecords reports whether a command with archivedSequence would change the snapshot by itself.
 func (s *State) HasUnroutedRecords(archivedSequence uint64) bool {
-	return s.releasesSettings(archivedSequence) || slices.ContainsFunc(s.listRecordsUpTo(archivedSequence), func(record *pb.CatalogRecord) bool { return record.GetEffect().GetCreateDataset() != nil })
+	return s.releasesSettings(archivedSequence) || len(s.selectPublication(archivedSequence, 0, nil)) > 0
 }
 
 func (s *State) listRecordsUpTo(sequence uint64) []*pb.CatalogRecord {
@@ -49,12 +33,13 @@ func (s *State) raiseArchivedSequence(sequence uint64) {
 	if s.unarchived = s.unarchived[len(archived):]; len(s.unarchived) == 0 {
 		s.unarchived = nil // The array still refers to the archived records.
 	}
+	// These are the records of an earlier release, which have no generation.
 	for _, record := range archived {
-		if id := record.GetEffect().GetWithdrawDecision(); id != 0 {
+		if id := record.GetEffect().GetWithdrawDecision(); id != 0 && !s.catalog.HasGenerations() {
 			s.reopenChange(id, record.GetSequence())
 		}
-		if definition := record.GetEffect().GetCreateDataset(); definition != nil {
-			if dataset := s.catalog.RoutedDataset(definition.GetName(), s.ArchivedSequence()); !dataset.IsZero() && dataset.CreatedSequence() == record.GetSequence() {
+		if definition := record.GetEffect().GetCreateDataset(); definition != nil && record.GetGeneration() == 0 {
+			if dataset := s.catalog.RoutedDataset(definition.GetName(), s.ArchivedSequence(), s.number); !dataset.IsZero() && dataset.CreatedSequence() == record.GetSequence() {
 				s.touchDataset(dataset)
 			}
 		}

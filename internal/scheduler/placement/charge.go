@@ -60,7 +60,7 @@ func (u *Usage) addUsage(other *Usage) {
 
 // GetCopySize returns the size of the replica's file.
 func (v Version) GetCopySize(replica Replica) int64 {
-	if replica.bits&wideBit == 0 {
+	if !replica.isWide() {
 		return v.Size()
 	}
 	return v.Size() + replica.getRecord().sizeDifference

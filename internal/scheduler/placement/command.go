@@ -19,7 +19,7 @@ func (s *State) applyInitialize(initialize *pb.Initialize, commandVersion uint32
 	if effect.GetInitialize().CommandVersion = 0; commandVersion > catalog.BaseCommandVersion {
 		effect.GetInitialize().CommandVersion = commandVersion
 	}
-	return s.applyEffect(effect).Err
+	return s.applyVersionEffect(effect)
 }
 
 // DecodeCommand decodes a log entry. It refuses one of a newer release, which this

@@ -192,6 +192,8 @@ func (s *State) applyChangeOperation(operation *pb.Operation, change Change) boo
 	case kind == OpDecideChange && change.CheckDecidable() == nil && s.hasFloors(change):
 		s.discardParts(change, Version.hasConfirmedFloor)
 		return s.tryEffect(catalog.NewDecideEffect(change.ID()))
+	case kind == OpPublishChange && s.catalog.HasGenerations():
+		return change.IsDecisionInForce() && s.publishGenerations(change.Generation())
 	case kind == OpPublishChange && s.catalog.CanPublish(change.catalogChange, s.ArchivedSequence()) && s.hasFloors(change):
 		return s.tryEffect(catalog.NewPublishEffect(change.ID()))
 	case kind == OpFailChange:

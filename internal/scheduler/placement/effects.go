@@ -11,10 +11,14 @@ import (
 
 func (s *State) applyEffect(effect *pb.CatalogEffect) catalog.Outcome {
 	t := &s.transaction
-	outcome := s.catalog.Apply(effect, catalog.Commit{Number: t.number, Elapsed: s.elapsed, UnixMilliseconds: t.unixMilliseconds})
+	touchedCount := len(t.result.Changes)
+	outcome := s.catalog.Apply(effect, catalog.Commit{
+		Number: t.number, Generation: t.generation, Elapsed: s.elapsed, UnixMilliseconds: t.unixMilliseconds,
+	})
 	t.numbered = t.numbered || outcome.TakesNumber
 	if outcome.Record != nil {
 		s.unarchived, t.result.Records = append(s.unarchived, outcome.Record), append(t.result.Records, outcome.Record)
+		s.observeReservation(outcome.Record, t.result.Changes[touchedCount:])
 	}
 	if outcome.Record != nil && effect.GetUpdateDataset().GetReplicas() != 0 {
 		s.indexIrregular(s.Versions())
@@ -38,7 +42,7 @@ func (s *State) applyProposedEffect(effect *pb.CatalogEffect) {
 	var outcome catalog.Outcome
 	switch effect.GetEffect().(type) {
 	case *pb.CatalogEffect_DecideChange, *pb.CatalogEffect_PublishChange, *pb.CatalogEffect_ExpireVersion,
-		*pb.CatalogEffect_WithdrawDecision, *pb.CatalogEffect_ReopenChange,
+		*pb.CatalogEffect_WithdrawDecision, *pb.CatalogEffect_ReopenChange, *pb.CatalogEffect_ReserveGeneration,
 		*pb.CatalogEffect_EnableParts, *pb.CatalogEffect_SplitVersion, *pb.CatalogEffect_DiscardParts, *pb.CatalogEffect_JoinParts,
 		*pb.CatalogEffect_EndRetentionHold, *pb.CatalogEffect_BeginEpoch, *pb.CatalogEffect_EndRecovery, *pb.CatalogEffect_RecordCommitAges:
 		outcome.Err = catalog.Errorf(catalog.Invalid, "the effect %T has preconditions on the placement, and cannot be proposed directly", effect.GetEffect())

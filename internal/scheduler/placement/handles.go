@@ -55,7 +55,7 @@ func (r Replica) Worker() Worker { return r.version.links.context.workers[r.getS
 func (r Replica) Since() uint64 { return r.getRecord().since }
 
 // State is never Gone.
-func (r Replica) State() pb.ReplicaState { return pb.ReplicaState(r.bits & stateMask) }
+func (r Replica) State() pb.ReplicaState { return pb.ReplicaState(r.replicaRow[0] & stateMask) }
 
 // Reason is that of its last assignment.
 func (r Replica) Reason() pb.Reason { return r.getRecord().reason }

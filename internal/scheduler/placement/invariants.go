@@ -11,7 +11,8 @@ import (
 // CheckInvariants recomputes everything that Apply maintains incrementally, and
 // returns the first inconsistency. It scans the whole state.
 func (s *State) CheckInvariants() error {
-	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkChanges(), s.catalog.CheckInvariants())
+	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkChanges(), s.checkReservations(),
+		s.catalog.CheckInvariants())
 }
 
 func (s *State) checkWorkers() error {

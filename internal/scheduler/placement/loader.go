@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/base/idtable"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -30,7 +29,7 @@ func (s *State) loadCatalog(stored *catalog.Catalog) {
 	*s = State{
 		catalog: stored, number: stored.LastNumber(), routedSettings: stored.Settings(),
 		suspects: map[Worker]bool{}, former: newFormerIndex(), contents: newContentIndex(&s.versions), workersByName: map[string]Worker{},
-		context: newReplicaContext(max(stored.Epoch()<<nodeprotocol.EpochShift, stored.EpochStart())),
+		context: newReplicaContext(),
 	}
 	stored.SetObserver(catalogObserver{State: s})
 	var mutex sync.Mutex
@@ -102,8 +101,8 @@ func (l *Loader) Finish() (*State, error) {
 	if err := l.decoders.Wait(); err != nil {
 		return nil, err
 	}
-	if s.number < s.catalog.LastNumber() {
-		return nil, fmt.Errorf("the number %d is below the catalog's %d", s.number, s.catalog.LastNumber())
+	if err := s.checkReservations(); err != nil {
+		return nil, err
 	}
 	for index, record := range s.unarchived {
 		if expected := s.ArchivedSequence() + uint64(index) + 1; record.GetSequence() != expected {
@@ -117,6 +116,7 @@ func (l *Loader) Finish() (*State, error) {
 func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.number, s.term, s.watermark = header.GetNumber(), header.GetTerm(), header.GetWatermark()
 	s.lastWorker, s.historyStart, s.restoring, s.recoveryEnd = header.GetLastWorker(), header.GetHistoryStart(), header.GetRestoring(), header.GetRecoveryEnd()
+	s.reservations, s.commitCount = decodeReservations(header.GetReservations()), header.GetCommitCount()
 	s.usageHour, s.servedBatches = header.GetUsageHourUnixSeconds(), header.GetServedBatches()
 	s.fenceNumber = header.GetFenceNumber()
 	s.gateways, s.silentGateways = header.GetGateways(), header.GetSilentGateways()

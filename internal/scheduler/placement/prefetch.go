@@ -58,7 +58,7 @@ func prefetchVersions(versions []Version) {
 			continue
 		}
 		if sum += version.LoadCacheLines(); len(version.replicas) > 0 {
-			sum += uint64(version.replicas[0].bits + version.replicas[len(version.replicas)-1].bits)
+			sum += uint64(version.replicas[0][0] + version.replicas[len(version.replicas)-1][0])
 		}
 	}
 	runtime.KeepAlive(sum)

@@ -2,7 +2,9 @@ package placement
 
 import (
 	"slices"
+	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/usage"
@@ -13,6 +15,9 @@ import (
 
 // maxEpoch keeps numbers below 2^53.
 const maxEpoch = 1<<(53-nodeprotocol.EpochShift) - 1
+
+// OffsetPerGeneration converts the offset of a number within its epoch, for BeginRecoveryAt.
+const OffsetPerGeneration = 10
 
 // BeginRecovery enters a higher epoch, and discards every replica record. It takes a state that is not
 // yet in use. lastKnownNumber is that of pb.BeginEpoch.
@@ -26,12 +31,45 @@ func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
 	if current := nodeprotocol.GetEpoch(s.number); epoch <= current || epoch > maxEpoch {
 		return catalog.Errorf(catalog.Conflict, "the recovery's epoch is %d, expected %d to %d", epoch, current+1, maxEpoch)
 	}
+	seal := catalog.NewEpochEffect(lastKnownNumber).GetBeginEpoch()
+	if s.catalog.HasGenerations() {
+		seal.SealId, seal.StartsLineage = firstNumber, lastKnownNumber != 0
+		seal.MinGeneration = generation.GetGeneration(epoch<<nodeprotocol.EpochShift) +
+			firstNumber%(1<<nodeprotocol.EpochShift)/OffsetPerGeneration
+		return s.Seal(seal, time.Time{})
+	}
+	return s.beginEpoch(seal, firstNumber)
+}
+
+// RaiseCommandVersion converts a state that is not yet in use, unless it has the newest command version.
+func (s *State) RaiseCommandVersion(now time.Time) error {
+	if s.CommandVersion() == catalog.MaxCommandVersion {
+		return nil
+	}
+	return s.Apply(s.term, &pb.Command{CommandVersion: catalog.MaxCommandVersion, UnixMilliseconds: now.UnixMilli()}).Err
+}
+
+// Seal begins a recovery of a state that is not yet in use. It publishes the reserved generations, and discards
+// every replica record. now is for RaiseCommandVersion.
+func (s *State) Seal(seal *pb.BeginEpoch, now time.Time) error {
+	if err := s.RaiseCommandVersion(now); err != nil {
+		return err
+	}
+	next := max(s.catalog.History().Generation+1, seal.GetMinGeneration())
+	if next > generation.MaxGeneration {
+		return catalog.Errorf(catalog.Conflict, "generation %d: %v", next, generation.ErrExhausted)
+	}
+	return s.beginEpoch(seal, generation.GetFirstNumber(next))
+}
+
+func (s *State) beginEpoch(seal *pb.BeginEpoch, firstNumber uint64) error {
 	if s.CommandVersion() >= 5 {
-		s.catalog.RecordEpochEnd(firstNumber, lastKnownNumber != 0)
+		s.catalog.RecordEpochEnd(firstNumber, seal.GetLastKnownNumber() != 0)
 	}
 	s.beginTransaction()
 	s.transaction.number = firstNumber
-	if err := s.applyEffect(catalog.NewEpochEffect(lastKnownNumber)).Err; err != nil {
+	effect := &pb.CatalogEffect{Effect: &pb.CatalogEffect_BeginEpoch{BeginEpoch: seal}}
+	if err := s.applyEffect(effect).Err; err != nil {
 		return err
 	}
 	former := *s

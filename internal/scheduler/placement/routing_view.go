@@ -49,7 +49,7 @@ type RoutingView struct {
 func (s *State) NewRoutingView() *RoutingView {
 	s.lastUndo = cmp.Or(s.lastUndo, new(undoNode))
 	return &RoutingView{
-		state: s, datasets: slices.Collect(s.catalog.RoutedDatasets(s.ArchivedSequence())), unread: s.lastUndo,
+		state: s, datasets: slices.Collect(s.catalog.RoutedDatasets(s.ArchivedSequence(), s.number)), unread: s.lastUndo,
 		originals: map[Version]*routingEntry{}, changedVisible: map[Dataset]*btree.Map[int64, Version]{},
 	}
 }
@@ -186,7 +186,7 @@ func (v *RoutingView) readChunks(batch *routingBatch) []pb.RoutingChunk {
 func (s *State) BuildRoutingHeader() *pb.SnapshotDelta {
 	header := &pb.SnapshotDelta{Number: s.number, Full: true, HistoryStart: s.historyStart, LastVersion: s.LastVersion(), ProofsRequired: true}
 	header.Settings, header.RevokedNodes = s.routedSettings.ToProto(), s.RevokedNodes()
-	for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence()) {
+	for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence(), s.number) {
 		header.Datasets = append(header.Datasets, dataset.ToRouting())
 	}
 	for worker := range s.Workers() {

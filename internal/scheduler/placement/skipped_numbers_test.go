@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 )
@@ -17,5 +18,7 @@ func TestLastSnapshotOfAVersionThatARecoveryReplacesIsNotLost(t *testing.T) {
 	// A gateway gives this number with the version's rows.
 	lastNumber := f.Version(replacedID).ReplacedAt() - 1
 	assert.False(t, catalog.ContainsNumber(f.Catalog().ListLostNumbers(), lastNumber))
-	assert.True(t, catalog.ContainsNumber(f.Catalog().ListLostNumbers(), lastNumber-1))
+	for _, skipped := range []uint64{lastNumber + 1 + generation.GetFirstNumber(1), f.Number() - 1} {
+		assert.True(t, catalog.ContainsNumber(f.Catalog().ListLostNumbers(), skipped))
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/base/idtable"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -31,6 +32,10 @@ type State struct {
 	number uint64
 	// fenceNumber is the least base of a pipelined cycle; see pb.CheckpointHeader.
 	fenceNumber uint64
+	// commitCount is that of pb.CheckpointHeader.
+	commitCount uint64
+	// reservations is described in generations.go.
+	reservations generation.Queue
 	// term is the Raft term of the last command.
 	term      uint64
 	watermark uint64
@@ -90,6 +95,9 @@ func (s *State) ClusterID() string { return s.catalog.ClusterID() }
 
 // Number is the newest commit number.
 func (s *State) Number() uint64 { return s.number }
+
+// CommitCount rises by one with each number, and is equal on all schedulers.
+func (s *State) CommitCount() uint64 { return s.commitCount }
 
 // Watermark is the highest number known to be applied by a quorum of workers.
 func (s *State) Watermark() uint64 { return s.watermark }

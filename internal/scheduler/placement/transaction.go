@@ -10,9 +10,13 @@ import (
 // preceded by the matching touch method.
 type transaction struct {
 	// number is the one that the command takes if numbered becomes true, which
-	// any change that a worker or gateway can see causes.
+	// any change that a worker or gateway can see causes. A publication raises it, so the command's earlier
+	// effects can have a lower one. Each is above base, the number before the command.
+	base     uint64
 	number   uint64
 	numbered bool
+	// generation is the one that the command has reserved, or zero.
+	generation uint64
 	// unixMilliseconds is that of catalog.Commit.
 	unixMilliseconds int64
 	result           *Result
@@ -31,7 +35,7 @@ type workerDelta struct {
 }
 
 func (s *State) beginTransaction() *Result {
-	s.transaction = transaction{number: s.number + 1, result: &Result{}}
+	s.transaction = transaction{base: s.number, number: s.number + 1, result: &Result{}}
 	return s.transaction.result
 }
 
@@ -94,9 +98,10 @@ func (s *State) touchSettings() {
 func (s *State) commitTransaction() {
 	result := s.transaction.result
 	if s.transaction.numbered {
-		base := s.number
-		s.number = s.transaction.number
-		result.Delta = s.buildSnapshotDelta(base)
+		if s.number = s.transaction.number; s.catalog.HasGenerations() {
+			s.commitCount++
+		}
+		result.Delta = s.buildSnapshotDelta(s.transaction.base)
 		result.Assignments = s.buildAssignmentDeltas()
 	}
 	s.indexIrregular(slices.Values(result.Versions))

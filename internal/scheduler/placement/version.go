@@ -112,7 +112,7 @@ func (s *State) removeRecord(version Version, replica Replica) {
 	s.addReference(version, replica, -1)
 	s.accountRecord(version, replica, -1)
 	worker.versions.Delete(version.reference.Key())
-	replica.setRecord(replicaRecord{worker: worker, since: s.context.epochStart}) // This removes a wide record.
+	replica.setRecord(replicaRecord{worker: worker}) // This removes a wide record.
 	worker.lastRemoval = s.transaction.number
 	version.replicas = slices.DeleteFunc(version.replicas, func(other replicaRow) bool { return other.getSlot() == worker.slot })
 }

@@ -1,14 +1,15 @@
 package placement
 
 import (
-	"math"
+	"encoding/binary"
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/base/idtable"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file holds the layout of versions and replicas. A replica takes eight bytes here and
+// This file holds the layout of versions and replicas. A replica takes ten bytes here and
 // four in its worker's index, and neither is a pointer (journal/compact-state.md).
 
 // versionRow fills the allocator's size class of 48 bytes.
@@ -48,12 +49,11 @@ type replicaContext struct {
 	// workerIDs is by slot too. It fits the CPU's cache, unlike the workers' rows.
 	workerIDs  []uint32
 	freeSlots  []uint32
-	epochStart uint64
 	emptyLinks versionLinks
 }
 
-func newReplicaContext(epochStart uint64) *replicaContext {
-	context := &replicaContext{epochStart: epochStart}
+func newReplicaContext() *replicaContext {
+	context := &replicaContext{}
 	context.emptyLinks.context = context
 	return context
 }
@@ -108,48 +108,55 @@ type replicaRecord struct {
 	sizeDifference int64
 }
 
-// The fields of replicaRow.bits, from the lowest: the state, the reason, wideBit and the worker's slot.
+// The fields of a replicaRow, from the lowest bit: the state, the reason, wideBit, the worker's slot and since.
 const (
 	stateMask   = 1<<reasonShift - 1
 	reasonShift = 3
 	reasonMask  = 15
 	wideBit     = 1 << 7
 	slotShift   = 8
+	sinceShift  = 27
 	// maxWorkerCount is the number of slots.
-	maxWorkerCount = 1 << (32 - slotShift)
+	maxWorkerCount = 1 << (sinceShift - slotShift)
 )
 
-type replicaRow struct {
-	bits uint32
-	// sinceOffset counts from replicaContext.epochStart.
-	sinceOffset uint32
+// replicaRow is little-endian. It has a whole snapshot number, because those are too sparse for an offset.
+type replicaRow [10]byte
+
+func (r *replicaRow) getSlot() uint32 {
+	return binary.LittleEndian.Uint32(r[:]) >> slotShift & (maxWorkerCount - 1)
 }
 
-func (r replicaRow) getSlot() uint32 { return r.bits >> slotShift }
+func (r *replicaRow) isWide() bool { return r[0]&wideBit != 0 }
 
 // decodeRecord takes the workers by slot.
 func (r Replica) decodeRecord(workers []Worker) replicaRecord {
 	worker, links := workers[r.getSlot()], r.version.links
-	if r.bits&wideBit != 0 {
+	if r.isWide() {
 		return links.wideRecords[slices.IndexFunc(links.wideRecords, func(record replicaRecord) bool { return record.worker == worker })]
 	}
-	return replicaRecord{worker: worker, since: links.context.epochStart + uint64(r.sinceOffset), state: r.State(), reason: pb.Reason(r.bits >> reasonShift & reasonMask)}
+	since := binary.LittleEndian.Uint64(r.replicaRow[2:]) >> (sinceShift - 16)
+	reason := pb.Reason(r.replicaRow[0] >> reasonShift & reasonMask)
+	return replicaRecord{worker: worker, since: since, state: r.State(), reason: reason}
 }
 
 func (r Replica) getRecord() replicaRecord { return r.decodeRecord(r.version.links.context.workers) }
 
 // setRecord updates no index.
 func (r Replica) setRecord(record replicaRecord) {
-	wasWide, sinceOffset := r.bits&wideBit != 0, record.since-r.version.links.context.epochStart
-	isWide := sinceOffset > math.MaxUint32 || record.reason&^reasonMask != 0 || record.source != 0 || record.sizeDifference != 0
-	*r.replicaRow = replicaRow{record.worker.slot<<slotShift | uint32(record.reason&reasonMask)<<reasonShift | uint32(record.state), uint32(sinceOffset)}
+	wasWide := r.isWide()
+	isWide := record.since > generation.MaxNumber || record.reason&^reasonMask != 0 || record.source != 0 ||
+		record.sizeDifference != 0
+	bits := record.worker.slot<<slotShift | uint32(record.reason&reasonMask)<<reasonShift | uint32(record.state)
+	binary.LittleEndian.PutUint16(r.replicaRow[:], uint16(bits))
+	binary.LittleEndian.PutUint64(r.replicaRow[2:], record.since<<(sinceShift-16)|uint64(bits>>16))
 	if !wasWide && !isWide {
 		return
 	}
 	r.version.updateLinks(func(links *versionLinks) {
 		links.wideRecords = slices.DeleteFunc(slices.Clone(links.wideRecords), func(other replicaRecord) bool { return other.worker == record.worker })
 		if isWide {
-			r.bits, links.wideRecords = r.bits|wideBit, append(links.wideRecords, record)
+			r.replicaRow[0], links.wideRecords = r.replicaRow[0]|wideBit, append(links.wideRecords, record)
 		}
 	})
 }

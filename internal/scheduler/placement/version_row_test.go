@@ -6,19 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestReplicaKeepsValuesThatExceedItsRow(t *testing.T) {
-	const epochStart = 1 << 40
 	s := New()
-	s.context.epochStart = epochStart
 	version := s.addVersion(catalog.NewUnknownVersion(1, 10))
 	records := []replicaRecord{
-		{since: epochStart + 1<<32 - 1, reason: reasonMask}, {since: epochStart + 1<<32}, {since: epochStart - 1},
-		{since: epochStart, reason: reasonMask + 1}, {since: epochStart, source: 7}, {since: epochStart, sizeDifference: -3},
+		{since: generation.MaxNumber, reason: reasonMask}, {since: generation.MaxNumber + 1}, {since: 1},
+		{since: 1 << 40, reason: reasonMask + 1}, {since: 1 << 40, source: 7}, {since: 1 << 40, sizeDifference: -3},
 	}
 	for index := range records {
 		records[index].worker, records[index].state = Worker{&workerRow{id: uint32(index + 1)}}, Dropping

@@ -22,7 +22,7 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	}
 	isListed := func(dataset Dataset) bool { return slices.Contains(result.Datasets, dataset) }
 	for _, dataset := range append(slices.DeleteFunc(s.transaction.finalizedDatasets, isListed), result.Datasets...) {
-		if s.catalog.RoutedDataset(dataset.Name(), s.ArchivedSequence()) == dataset {
+		if s.catalog.RoutedDataset(dataset.Name(), s.ArchivedSequence(), s.number) == dataset {
 			delta.Datasets = append(delta.Datasets, dataset.ToRouting())
 		}
 	}

@@ -66,8 +66,8 @@ type changeTask struct {
 	usableAtSuspension int64
 	// hasLostCapacity means that it was suspended because it no longer fitted in the fleet.
 	hasLostCapacity bool
-	// proposedIn is the last step with an operation on the change.
-	proposedIn uint64
+	// proposedIn is the last step with an operation on the change, and publishedIn the last that publishes it.
+	proposedIn, publishedIn uint64
 }
 
 // changeSet is ordered by submission.
@@ -352,30 +352,47 @@ func (t *changeTracker) countReadiness(task *task) {
 	}
 }
 
-// publishChanges decides each ready change, and publishes it once that decision is archived.
-// One that has lost a replica in between is published when it is ready again.
+// publishChanges decides each ready change, and publishes the archived decisions in their order.
 func (t *changeTracker) publishChanges() {
+	if t.Step.WithholdsPublications {
+		return
+	}
+	t.publishDecisions()
 	var deferred []*changeTask
-	for t.publishable.Len() > 0 && !t.Step.IsFull() && !t.Step.WithholdsPublications {
+	for t.publishable.Len() > 0 && !t.Step.IsFull() {
 		_, current, _ := t.publishable.PopMin()
 		change := current.change
-		if !current.isStarted || current.readyCount < int64(len(change.Adds())) {
-			continue
-		}
 		switch {
+		case !current.isStarted || !current.isReady() || change.IsDecisionInForce():
 		case current.proposedIn != t.StepCount && t.IsUnapplied(current.proposedIn):
 			// resynchronizeChanges brings it back.
-		case change.IsDecisionArchived(t.Step.ArchivedSequence):
-			t.proposeOnChange(current, placement.OpPublishChange, "")
-			t.enqueueJoins(change)
 		case change.IsDecided() || t.wouldCancelAwaitedJoin(change):
 			deferred = append(deferred, current)
+		case t.Step.WithholdsDecisions:
+			deferred, t.Step.HasWithheldDecisions = append(deferred, current), true
 		default:
 			t.proposeOnChange(current, placement.OpDecideChange, "")
 		}
 	}
 	for _, current := range deferred {
 		t.publishable.Set(current.change.ID(), current)
+	}
+}
+
+func (c *changeTask) isReady() bool { return c.readyCount >= int64(len(c.change.Adds())) }
+
+// publishDecisions stops at a change that has lost a replica since its decision, until it is ready again or withdrawn.
+func (t *changeTracker) publishDecisions() {
+	isInFlight := func(change placement.Change) bool { return t.IsUnapplied(t.byChange[change].publishedIn) }
+	isReady := func(change placement.Change) bool { return t.byChange[change].isReady() || isInFlight(change) }
+	changes := slices.DeleteFunc(t.State.ListPublishableChanges(t.Step.ArchivedSequence, isReady), isInFlight)
+	if len(changes) == 0 {
+		return
+	}
+	t.proposeOnChange(t.byChange[changes[len(changes)-1]], placement.OpPublishChange, "")
+	for _, change := range changes {
+		t.byChange[change].proposedIn, t.byChange[change].publishedIn = t.StepCount, t.StepCount
+		t.enqueueJoins(change)
 	}
 }
 

@@ -69,13 +69,17 @@ func NewCollector(current *placement.State) *Collector {
 
 // ObserveCommit tracks the copies that a command retired.
 func (c *Collector) ObserveCommit(result *placement.Result) {
+	first := c.state.Number()
+	if result.Delta != nil {
+		first = result.Delta.GetBase() + 1
+	}
 	for _, version := range result.Versions {
-		c.trackExpiredCopies(version, c.state.Number())
+		c.trackExpiredCopies(version, first)
 		if version.Phase() == catalog.Visible {
 			c.trackLostJoin(version)
 		}
 		if result.Delta != nil {
-			c.trackVersion(version, c.state.Number())
+			c.trackVersion(version, first)
 		}
 	}
 }

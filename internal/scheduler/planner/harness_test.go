@@ -229,7 +229,7 @@ func (h *harness) planCycle() *planner.Step {
 func (h *harness) runCycles(count int) {
 	for range count {
 		h.applyStep(h.planCycle())
-		if h.HasDecidedChanges() {
+		if len(h.Reservations()) > 0 {
 			// The leader runs an extra cycle once a decision is archived.
 			step := h.newStep()
 			h.planner.Plan(step)

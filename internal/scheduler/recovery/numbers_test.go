@@ -45,7 +45,7 @@ func TestNumberOfAnotherFillNeverBecomesValid(t *testing.T) {
 	manager := &Manager{process: processtest.New(t)}
 	first := fillCluster(t, manager)
 	require.NoError(t, manager.beginNextEpoch(first, first.Catalog().Epoch(), 0))
-	time.Sleep(3 * numberInterval)
+	time.Sleep(3 * placement.OffsetPerGeneration * numberInterval)
 	second := fillCluster(t, manager)
 	validNumber := second.Number()
 	require.NoError(t, manager.beginNextEpoch(second, second.Catalog().Epoch(), 0))

@@ -9,6 +9,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process/processtest"
 )
@@ -22,7 +23,7 @@ func TestTwoRecoveriesFromOneArchiveIssueDifferentNumbers(t *testing.T) {
 		return state.Catalog()
 	}
 	lostNumber := recoverFromArchive().LastNumber()
-	time.Sleep(3 * numberInterval)
+	time.Sleep(3 * placement.OffsetPerGeneration * numberInterval)
 	second := recoverFromArchive()
 	require.Greater(t, second.LastNumber(), lostNumber, "the number of the lost history is issued again")
 	require.True(t, catalog.ContainsNumber(second.ListLostNumbers(), lostNumber))
@@ -40,7 +41,7 @@ func TestTwoRecoveriesBelowCommandVersion5IssueDifferentNumbers(t *testing.T) {
 	manager := &Manager{process: processtest.New(t)}
 	lost, current := placementtest.NewAtVersion(t, 4, nil).State, placementtest.NewAtVersion(t, 4, nil).State
 	require.NoError(t, manager.beginNextEpoch(lost, 0, 0))
-	time.Sleep(3 * numberInterval)
+	time.Sleep(3 * placement.OffsetPerGeneration * numberInterval)
 	require.NoError(t, manager.beginNextEpoch(current, 0, 0))
 	require.Greater(t, current.Number(), lost.Number(), "the number of the lost history is issued again")
 }

@@ -194,7 +194,7 @@ func (l *leader) getPublishableSequence() uint64 {
 
 // requestPublication leaves it to the next barrier to commit a sequence that changes no snapshot.
 func (l *leader) requestPublication(formerSequence uint64, now time.Duration) {
-	if sequence := l.getPublishableSequence(); sequence > formerSequence && (l.state.HasDecidedChanges() || l.state.HasUnroutedRecords(sequence)) {
+	if sequence := l.getPublishableSequence(); sequence > formerSequence && (!l.state.Reservations().IsHeadPublished(sequence) || l.state.HasUnroutedRecords(sequence)) {
 		l.requestCycle(now)
 	}
 }

@@ -165,7 +165,7 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 	c.updateCommittee(now)
 	c.closeStreams(func(string) error { return catalog.Errorf(catalog.Unavailable, "the scheduler's state was replaced") })
 	c.output = &holdingOutput{Output: c.output.Output}
-	c.holdPublications(c.state.UnarchivedRecords(), now)
+	c.holdUnarchivedPublications(now)
 	c.recordRelease(now)
 	if c.leader != nil {
 		c.BecomeLeader(c.leader.term, now)
@@ -174,7 +174,7 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 
 // Committed handles a command that the machine has just applied.
 func (c *Core) Committed(commit *Commit, now time.Duration) {
-	c.holdPublications(commit.Records, now)
+	c.holdPublications(commit.Records, commit.Delta.GetBase(), now)
 	c.releasePublications(max(c.state.ArchivedSequence(), commit.Command.GetBarrier().GetStoredSequence()), now)
 	c.updateSharedSnapshots(commit, now)
 	if commit.Delta != nil {
@@ -187,7 +187,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 		c.pushAssignments(commit)
 		c.pushDelta(commit)
 	}
-	if c.updateCommittee(now) || slices.ContainsFunc(commit.Records, mayAwaitCommittee) && (c.state.HasDecidedChanges() || len(c.output.held) > 0 || c.state.HasUnroutedRecords(c.state.Catalog().Sequence())) {
+	if c.updateCommittee(now) || slices.ContainsFunc(commit.Records, mayAwaitCommittee) && (len(c.state.Reservations()) > 0 || len(c.output.held) > 0 || c.state.HasUnroutedRecords(c.state.Catalog().Sequence())) {
 		c.pushPosition()
 	}
 	if barrier := commit.Command.GetBarrier(); barrier != nil && commit.Err == nil {
@@ -207,7 +207,8 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 
 // mayAwaitCommittee is false for the records of a submission, each of which would cost a report of every member.
 func mayAwaitCommittee(record *pb.CatalogRecord) bool {
-	return record.GetEffect().GetSubmitChange() == nil && record.GetEffect().GetAddUpload() == nil
+	effect := record.GetEffect()
+	return record.GetGeneration() != 0 || effect.GetSubmitChange() == nil && effect.GetAddUpload() == nil
 }
 
 // BecomeLeader starts a term of leadership.

@@ -54,6 +54,7 @@ func (l *leader) runDueCycle(now time.Duration) {
 
 // proposeCycle omits a cycle that would have no effect.
 func (l *leader) proposeCycle(step *planner.Step) {
+	l.observeDecisions(step)
 	l.pipeline.awaitsCommit = l.pipeline.awaitsCommit || step.AwaitsCommit
 	if len(step.Operations) == 0 && (step.IsPartial || !l.state.HasUnroutedRecords(step.ArchivedSequence)) {
 		return
@@ -70,6 +71,7 @@ func (l *leader) proposeCycle(step *planner.Step) {
 func (l *leader) newStep(now time.Duration) *planner.Step {
 	step := &planner.Step{Now: now, ArchivedSequence: l.getPublishableSequence(), ExpiredNumber: l.core.getExpiredNumber(now)}
 	step.OldestReadable, step.FirstUnapplied = l.findOldestReadable(now), l.pipeline.getFirstStepNumber()
+	step.WithholdsDecisions = l.getDecisionDelay(now) > 0
 	step.MassFailure = l.liveness.IsMassFailure(now) || l.awaitsInventories(now)
 	// The first publication would end the wait for a restore, and a change can precede the first refused node.
 	step.WithholdsPublications = l.core.isUnpublishedAndAwaitingRestore(now)

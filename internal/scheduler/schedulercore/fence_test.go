@@ -55,7 +55,7 @@ func TestUnarchivedWorkersDoNotOpenTheFence(t *testing.T) {
 
 func TestOnlyAGatewayOrMostWorkersRevealLostCommits(t *testing.T) {
 	h := newHarness(t, 3)
-	h.workers[0].findings.Applied = 1000
+	h.workers[0].findings.Applied = h.machine.State().Number() + 1000
 	// A follower can apply a commit before the leader.
 	h.isPartitioned = true
 	h.reportFromGateway(h.machine.State().Number() + 1)
@@ -64,12 +64,12 @@ func TestOnlyAGatewayOrMostWorkersRevealLostCommits(t *testing.T) {
 	h.isPartitioned = false
 	h.runFor(10 * time.Second)
 	require.Zero(t, h.lostCommitsCount)
-	h.workers[1].findings.Applied = 1000
+	h.workers[1].findings.Applied = h.machine.State().Number() + 1000
 	h.runFor(10 * time.Second)
 	assert.Equal(t, 1, h.lostCommitsCount)
 
 	h = newHarness(t, 3)
-	h.reportFromGateway(1000)
+	h.reportFromGateway(h.machine.State().Number() + 1000)
 	h.runFor(3 * time.Second)
 	assert.Equal(t, 1, h.lostCommitsCount)
 	assert.False(t, h.isLeaseRenewed())

@@ -11,7 +11,7 @@ import (
 // in full, so that its driver encodes each once, and a transfer can continue on any of them.
 
 const (
-	// sharedSnapshotPeriod divides the numbers of those snapshots.
+	// sharedSnapshotPeriod divides the commit counts of those snapshots.
 	sharedSnapshotPeriod = 64
 	// The newest recentSnapshotCount stay, until a barrier can have named those in transfer.
 	recentSnapshotCount = 2
@@ -90,7 +90,7 @@ func (c *Core) shareNewestSnapshot() *FullSnapshot {
 
 // updateSharedSnapshots follows each commit.
 func (c *Core) updateSharedSnapshots(commit *Commit, now time.Duration) {
-	if commit.Delta != nil && c.state.Number()%sharedSnapshotPeriod == 0 && !c.state.IsRestoring() {
+	if commit.Delta != nil && c.state.CommitCount()%sharedSnapshotPeriod == 0 && !c.state.IsRestoring() {
 		c.shareNewestSnapshot()
 	}
 	for index := len(c.sharedSnapshots) - 1; index >= 0; index-- {

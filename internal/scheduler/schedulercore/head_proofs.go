@@ -6,14 +6,14 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 )
 
-// This file delays the proof that a read of the archive's head gives, until each decision in that head is published or
-// withdrawn. A publication is released after a timeout even if the archive lacks it, so the head of a leader that
+// This file delays the proof that a read of the archive's head gives, until each generation in that head is
+// published. A publication is released after a timeout even if the archive lacks it, so the head of a leader that
 // is rewound to the decision looks current. Without the delay, it would renew leases on the replaced version.
 
 type headProofs struct {
 	// reads prove nothing yet. The oldest is first.
 	reads []headRead
-	// The decision with awaitedSequence has been the oldest that delays a read since awaitedAt.
+	// The generation with awaitedSequence has been the oldest that delays a read since awaitedAt.
 	awaitedSequence uint64
 	awaitedAt       time.Duration
 }
@@ -42,10 +42,10 @@ func (l *leader) finishHeadProofs(now time.Duration) {
 	if len(proofs.reads) == 0 {
 		return
 	}
-	for firstDecision := l.state.FindFirstDecidedSequence(); len(proofs.reads) > 0; proofs.reads = proofs.reads[1:] {
-		if proofs.reads[0].sequence >= firstDecision {
-			if firstDecision != proofs.awaitedSequence {
-				proofs.awaitedSequence, proofs.awaitedAt = firstDecision, now
+	for queue := l.state.Reservations(); len(proofs.reads) > 0; proofs.reads = proofs.reads[1:] {
+		if !queue.IsHeadPublished(proofs.reads[0].sequence) {
+			if queue[0].Sequence != proofs.awaitedSequence {
+				proofs.awaitedSequence, proofs.awaitedAt = queue[0].Sequence, now
 			}
 			if now-proofs.awaitedAt < getHeadProofTimeout(l.settings) {
 				return

@@ -10,8 +10,8 @@ import (
 )
 
 // This file delays the gateways' updates from a publication on, until the archive and the committee have its record.
-// Without the archive, a recovery would publish the change again with a later number, and refuse the base of whoever
-// had read it. Without the committee, a leader that is rewound to the decision would get its votes. Leases
+// Without the archive, a rewound leader whose committee is silent could withdraw a change that has been
+// read. Without the committee, a leader that is rewound to the decision would get its votes. Leases
 // queue behind those updates, so the delay ends in less than two heartbeat intervals in any case.
 
 // getHoldTimeout leaves the time to renew a lease. Together with the gap since the last heartbeat, it is below a gateway's silence timeout.
@@ -21,8 +21,9 @@ func getHoldTimeout(current settings.Settings) time.Duration {
 
 // heldPublication is a commit with unarchived publications.
 type heldPublication struct {
-	number, sequence uint64
-	deadline         time.Duration
+	// base is the number before that commit.
+	base, number, sequence uint64
+	deadline               time.Duration
 	// updates are those from this commit up to the next heldPublication.
 	updates []heldUpdate
 }
@@ -74,12 +75,24 @@ func (o *holdingOutput) getDeadline() time.Duration {
 	return o.held[0].deadline
 }
 
-// holdPublications takes the newest records. Below command version 5, the leader may send no stored_sequence.
-func (c *Core) holdPublications(records []*pb.CatalogRecord, now time.Duration) {
-	isPublication := func(record *pb.CatalogRecord) bool { return record.GetEffect().GetPublishChange() != 0 }
-	if c.state.CommandVersion() >= 5 && !c.state.IsRestoring() && slices.ContainsFunc(records, isPublication) {
-		deadline := now + getHoldTimeout(c.state.Settings())
-		c.output.held = append(c.output.held, heldPublication{number: c.state.Number(), sequence: c.state.Catalog().Sequence(), deadline: deadline})
+func isPublication(record *pb.CatalogRecord) bool { return record.GetEffect().GetPublishChange() != 0 }
+
+// holdPublications takes the records that follow the number base.
+func (c *Core) holdPublications(records []*pb.CatalogRecord, base uint64, now time.Duration) {
+	if !c.state.IsRestoring() && slices.ContainsFunc(records, isPublication) {
+		c.output.held = append(c.output.held, heldPublication{
+			base: base, number: c.state.Number(), sequence: c.state.Catalog().Sequence(),
+			deadline: now + getHoldTimeout(c.state.Settings()),
+		})
+	}
+}
+
+// holdUnarchivedPublications follows the installation of a state.
+func (c *Core) holdUnarchivedPublications(now time.Duration) {
+	records := c.state.UnarchivedRecords()
+	if index := slices.IndexFunc(records, isPublication); index >= 0 {
+		status, _ := c.state.Catalog().GetChange(records[index].GetEffect().GetPublishChange())
+		c.holdPublications(records, max(status.GetSnapshot(), 1)-1, now)
 	}
 }
 
@@ -134,7 +147,7 @@ func (c *Core) ReceiveStoredSequence(stored *pb.StoredSequence, now time.Duratio
 func (c *Core) recordRelease(now time.Duration) {
 	o, number := c.output, c.state.Number()
 	if len(o.held) > 0 {
-		number = o.held[0].number - 1
+		number = o.held[0].base
 	}
 	o.releaseTimes.Record(number, now)
 	o.releaseTimes.Trim(now - c.state.Retention())
@@ -142,7 +155,7 @@ func (c *Core) recordRelease(now time.Duration) {
 
 // IsSnapshotHeld reports whether gateways are not yet sent the snapshot number. That ends within two heartbeat intervals.
 func (c *Core) IsSnapshotHeld(number uint64) bool {
-	return len(c.output.held) > 0 && c.output.held[0].number <= number
+	return len(c.output.held) > 0 && c.output.held[0].base < number
 }
 
 // getReleasedChange returns the number of the last publication that gateways have been sent, or a lower one.

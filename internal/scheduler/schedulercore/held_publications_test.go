@@ -64,10 +64,11 @@ func TestRecoveryKeepsTheBaseOfAnUnarchivedPublication(t *testing.T) {
 
 func TestStalledArchiveHoldsAPublicationForLessThanTwoHeartbeats(t *testing.T) {
 	h := decideCorrection(t)
+	former := h.machine.State().Number()
 	number := h.publishWithoutArchive()
 	require.NoError(t, h.core.OpenGatewayStream(gatewayStream+1, "late", newHello(0), h.now))
 	require.True(t, h.core.IsSnapshotHeld(number))
-	require.False(t, h.core.IsSnapshotHeld(number-1))
+	require.False(t, h.core.IsSnapshotHeld(former))
 	interval := h.machine.State().Settings().HeartbeatInterval
 	require.Equal(t, interval*7/4, h.repeatUntil(2*interval, (*harness).runStep, func() bool { return h.getSentNumber() >= number }))
 	require.False(t, h.core.IsSnapshotHeld(number))

@@ -43,6 +43,8 @@ type leader struct {
 	recovery  recoveryProgress
 	fence     fence
 	witnesses witnessTable
+	// decidedAt is the time of the last step with a decision.
+	decidedAt time.Duration
 
 	formerInterval formerInterval
 
@@ -188,7 +190,7 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 	}
 	for _, delta := range commit.Assignments {
 		if delta.StatusChanged {
-			l.observeWorkerStatus(delta.Worker, now)
+			l.observeWorkerStatus(delta.Worker, commit.Delta.GetBase(), now)
 		}
 	}
 	for _, version := range commit.Versions {

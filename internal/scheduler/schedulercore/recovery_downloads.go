@@ -43,7 +43,7 @@ func (l *leader) listUnplacedVersions() (versions []placement.Version) {
 			continue
 		}
 		// Only this wait assigns downloads during a recovery, so those are an earlier leader's.
-		if whole.VisibleFrom() >= current.EpochStart() || version.HasReplica(isAssignedReplica) ||
+		if whole.VisibleFrom() >= current.FirstSealedNumber() || version.HasReplica(isAssignedReplica) ||
 			current.IsRecoveringFromLoss() && !version.HasReplica(isReadableReplica) {
 			versions = append(versions, version)
 		}

@@ -80,7 +80,6 @@ func TestRecoveryPublishesNoCorrectionWithoutAHolder(t *testing.T) {
 }
 
 func TestRecoveryKeepsTheBaseOfAPublicationAtTheStartOfAnArchiveOutage(t *testing.T) {
-	testenv.ExpectFailure(t, "a valid base is refused")
 	checkBaseAfterRecovery(t, time.Hour)
 }
 

@@ -1,6 +1,7 @@
 package schedulercore_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,11 +28,12 @@ func TestRecoveryAfterAnUndetectedRewindAnswersNoReissuedSnapshot(t *testing.T) 
 		worker.findings.Complete = []uint64{2}
 	}
 	h.runFor(10 * time.Second)
-	reissuedNumber := h.machine.State().Version(2).VisibleFrom()
-	require.Contains(t, lostNumbers, reissuedNumber)
+	correctedNumber := h.machine.State().Version(2).VisibleFrom()
+	require.Greater(t, correctedNumber, slices.Max(lostNumbers), "a number of version 1 is issued again for version 2")
 
 	h.recoverFromArchive()
 	h.finishRecovery(1, 2)
 	require.False(t, h.machine.State().IsRestoring())
-	require.False(t, h.hasHistory(reissuedNumber), "snapshot %d had version 1 before the rewind, and is answered with version 2", reissuedNumber)
+	require.Equal(t, correctedNumber, h.machine.State().Version(2).VisibleFrom())
+	require.Equal(t, correctedNumber, h.machine.State().Version(1).ReplacedAt())
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -57,7 +58,7 @@ func TestGatewayGetsDeltasAFullSnapshotOrNothingOlder(t *testing.T) {
 	// Each delta lists all revoked names, so these exceed the history's bytes.
 	h.commitUpTo(1024)
 	openStream(first)
-	assert.Equal(t, []uint64{1024}, h.fullSnapshots)
+	assert.Equal(t, []uint64{getCommitNumber(1024)}, h.fullSnapshots)
 }
 
 func TestOnlyABarrierProposedAfterAReportAcknowledgesIt(t *testing.T) {
@@ -104,8 +105,11 @@ func TestSupersededSessionIsUnregisteredAndItsReportsAreIgnored(t *testing.T) {
 	assert.False(t, h.getRecord(0).IsReconciled())
 }
 
-func (h *harness) commitUpTo(number uint64) {
-	for h.machine.State().Number() < number {
+// getCommitNumber returns the number of the commit with this count, in a cluster that has published no generation.
+func getCommitNumber(count uint64) uint64 { return generation.GetFirstNumber(1) + count - 1 }
+
+func (h *harness) commitUpTo(count uint64) {
+	for h.machine.State().CommitCount() < count {
 		h.commitNumber()
 	}
 }
@@ -129,7 +133,7 @@ func TestRestartingGatewaysShareARecentSnapshot(t *testing.T) {
 
 	h.commitUpTo(100)
 	h.offerSnapshot(nil)
-	assert.Equal(t, []uint64{64}, h.fullSnapshots)
+	assert.Equal(t, []uint64{getCommitNumber(64)}, h.fullSnapshots)
 	assert.Len(t, h.gatewayUpdates, 1+100-64)
 }
 
@@ -137,16 +141,16 @@ func TestTransferThatAGatewayReportsCanBeContinued(t *testing.T) {
 	h := newHarness(t, 0)
 	h.commitUpTo(64)
 	h.offerSnapshot(nil)
-	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, TransferNumber: 64}, h.now)
+	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, TransferNumber: getCommitNumber(64)}, h.now)
 	h.runFor(3 * time.Second)
 	h.commitUpTo(512)
-	h.offerSnapshot(&pb.SnapshotOffer{Number: 64, PageCount: 7})
-	assert.Equal(t, []uint64{64}, h.fullSnapshots)
+	h.offerSnapshot(&pb.SnapshotOffer{Number: getCommitNumber(64), PageCount: 7})
+	assert.Equal(t, []uint64{getCommitNumber(64)}, h.fullSnapshots)
 	assert.Equal(t, 7, h.firstPage)
 
 	h.runFor(time.Minute)
-	h.offerSnapshot(&pb.SnapshotOffer{Number: 64, PageCount: 7})
-	assert.Equal(t, []uint64{512}, h.fullSnapshots)
+	h.offerSnapshot(&pb.SnapshotOffer{Number: getCommitNumber(64), PageCount: 7})
+	assert.Equal(t, []uint64{getCommitNumber(512)}, h.fullSnapshots)
 	assert.Zero(t, h.firstPage)
 }
 

@@ -106,8 +106,8 @@ func (t *workerTable) markChanged(tracker *workerTracker) {
 	}
 }
 
-// observeWorkerStatus follows a registration, a removal or an operator's verdict.
-func (l *leader) observeWorkerStatus(worker placement.Worker, now time.Duration) {
+// observeWorkerStatus follows a registration, a removal or an operator's verdict, in the commit after base.
+func (l *leader) observeWorkerStatus(worker placement.Worker, base uint64, now time.Duration) {
 	t := &l.workers
 	tracker := t.byName[worker.Name()]
 	switch {
@@ -129,7 +129,7 @@ func (l *leader) observeWorkerStatus(worker placement.Worker, now time.Duration)
 	if worker.Liveness() != placement.Dead {
 		tracker.minEvidenceNumber = min(tracker.minEvidenceNumber, l.state.Number())
 	}
-	if worker.Incarnation() == l.state.Number() {
+	if worker.Incarnation() > base {
 		l.probeWorker(tracker, now)
 	}
 }

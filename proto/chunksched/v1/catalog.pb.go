@@ -2284,7 +2284,7 @@ type CatalogHeader struct {
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// That of the last record.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The highest snapshot number that an effect has taken. No stamp is higher.
+	// The highest snapshot number that an effect has taken or reserved. No stamp is higher.
 	LastNumber  uint64    `protobuf:"varint,3,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
 	LastVersion uint64    `protobuf:"varint,4,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	LastChange  uint64    `protobuf:"varint,5,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
@@ -2533,10 +2533,10 @@ type CatalogHistory struct {
 	AnchorUnixMilliseconds int64  `protobuf:"varint,6,opt,name=anchor_unix_milliseconds,json=anchorUnixMilliseconds,proto3" json:"anchor_unix_milliseconds,omitempty"`
 	// The next generation may be reserved from this elapsed time on. It is negative while a burst is permitted.
 	NextReservationNanoseconds int64 `protobuf:"zigzag64,7,opt,name=next_reservation_nanoseconds,json=nextReservationNanoseconds,proto3" json:"next_reservation_nanoseconds,omitempty"`
-	// The elapsed time of the last record.
-	ElapsedNanoseconds int64 `protobuf:"varint,8,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The lowest number that the seals of the last recovery have published.
+	FirstSealedNumber uint64 `protobuf:"varint,8,opt,name=first_sealed_number,json=firstSealedNumber,proto3" json:"first_sealed_number,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CatalogHistory) Reset() {
@@ -2618,9 +2618,9 @@ func (x *CatalogHistory) GetNextReservationNanoseconds() int64 {
 	return 0
 }
 
-func (x *CatalogHistory) GetElapsedNanoseconds() int64 {
+func (x *CatalogHistory) GetFirstSealedNumber() uint64 {
 	if x != nil {
-		return x.ElapsedNanoseconds
+		return x.FirstSealedNumber
 	}
 	return 0
 }
@@ -4416,7 +4416,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\vcommit_ages\x18\x89\x04 \x01(\v2\x19.chunksched.v1.CommitAgesR\n" +
 	"commitAges\x12B\n" +
 	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x128\n" +
-	"\ahistory\x18\xbc\x05 \x01(\v2\x1d.chunksched.v1.CatalogHistoryR\ahistory\"\x8a\x03\n" +
+	"\ahistory\x18\xbc\x05 \x01(\v2\x1d.chunksched.v1.CatalogHistoryR\ahistory\"\x89\x03\n" +
 	"\x0eCatalogHistory\x120\n" +
 	"\x05seals\x18\x01 \x03(\v2\x1a.chunksched.v1.CatalogSealR\x05seals\x124\n" +
 	"\x16superseded_lineage_ids\x18\x02 \x03(\x06R\x14supersededLineageIds\x12\x16\n" +
@@ -4426,8 +4426,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"generation\x12+\n" +
 	"\x11anchor_generation\x18\x05 \x01(\x04R\x10anchorGeneration\x128\n" +
 	"\x18anchor_unix_milliseconds\x18\x06 \x01(\x03R\x16anchorUnixMilliseconds\x12@\n" +
-	"\x1cnext_reservation_nanoseconds\x18\a \x01(\x12R\x1anextReservationNanoseconds\x12/\n" +
-	"\x13elapsed_nanoseconds\x18\b \x01(\x03R\x12elapsedNanoseconds\"\xa9\x01\n" +
+	"\x1cnext_reservation_nanoseconds\x18\a \x01(\x12R\x1anextReservationNanoseconds\x12.\n" +
+	"\x13first_sealed_number\x18\b \x01(\x04R\x11firstSealedNumber\"\xa9\x01\n" +
 	"\vCatalogSeal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +

@@ -230,6 +230,8 @@ type CheckpointHeader struct {
 	RecoveryEnd uint64 `protobuf:"varint,520,opt,name=recovery_end,json=recoveryEnd,proto3" json:"recovery_end,omitempty"`
 	// The generations that are not yet published, oldest first.
 	Reservations []*Reservation `protobuf:"bytes,700,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	// The commits that have taken a number, from command version 6 on and since the last seal.
+	CommitCount uint64 `protobuf:"varint,701,opt,name=commit_count,json=commitCount,proto3" json:"commit_count,omitempty"`
 	// From command version 6 on: the last number that a command other than a cycle has taken.
 	FenceNumber   uint64 `protobuf:"varint,720,opt,name=fence_number,json=fenceNumber,proto3" json:"fence_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -383,6 +385,13 @@ func (x *CheckpointHeader) GetReservations() []*Reservation {
 		return x.Reservations
 	}
 	return nil
+}
+
+func (x *CheckpointHeader) GetCommitCount() uint64 {
+	if x != nil {
+		return x.CommitCount
+	}
+	return 0
 }
 
 func (x *CheckpointHeader) GetFenceNumber() uint64 {
@@ -890,7 +899,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06staged\x18\x12 \x01(\v2\x1b.chunksched.v1.StagedEffectH\x00R\x06staged\x12\x12\n" +
 	"\x03end\x18\t \x01(\bH\x00R\x03endB\b\n" +
 	"\x06recordJ\x04\b\x03\x10\tJ\x04\b\n" +
-	"\x10\x0eJ\x04\b\x0f\x10\x10\"\xe0\x06\n" +
+	"\x10\x0eJ\x04\b\x0f\x10\x10\"\x84\a\n" +
 	"\x10CheckpointHeader\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1c\n" +
@@ -910,6 +919,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x17usage_hour_unix_seconds\x18\xc9\x01 \x01(\x03R\x14usageHourUnixSeconds\x12\"\n" +
 	"\frecovery_end\x18\x88\x04 \x01(\x04R\vrecoveryEnd\x12?\n" +
 	"\freservations\x18\xbc\x05 \x03(\v2\x1a.chunksched.v1.ReservationR\freservations\x12\"\n" +
+	"\fcommit_count\x18\xbd\x05 \x01(\x04R\vcommitCount\x12\"\n" +
 	"\ffence_number\x18\xd0\x05 \x01(\x04R\vfenceNumberJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1d\x10[\"\x81\x01\n" +
 	"\vReservation\x12\x1e\n" +
 	"\n" +

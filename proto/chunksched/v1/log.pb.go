@@ -64,9 +64,10 @@ const (
 	// change: it has its floors and its checks, and can neither fail nor be cancelled.
 	// An addition whose whole copies have their floor loses its parts.
 	OperationKind_OPERATION_KIND_DECIDE_CHANGE OperationKind = 32
-	// change: its decision is archived, and it has its floors.
+	// change: its decision is archived, and it has its floors. From command version 6 on, that must hold for
+	// each decision of its generation and of the earlier ones, and all those are published.
 	OperationKind_OPERATION_KIND_PUBLISH_CHANGE OperationKind = 20
-	// change: it is decided, and has lost a floor. It is undecided once that is archived.
+	// change: it is decided, and has lost a floor. It is undecided once that is published.
 	OperationKind_OPERATION_KIND_WITHDRAW_DECISION OperationKind = 33
 	// version: creates the parts of an undecided version.
 	OperationKind_OPERATION_KIND_SPLIT_VERSION OperationKind = 34
@@ -807,8 +808,6 @@ type Cycle struct {
 	// Commits up to this number are older than the retention.
 	ExpiredNumber uint64       `protobuf:"varint,3,opt,name=expired_number,json=expiredNumber,proto3" json:"expired_number,omitempty"`
 	Operations    []*Operation `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
-	// From command version 6 on: publishes the reserved generations up to this one, as far as they have their floors.
-	PublishGeneration uint64 `protobuf:"varint,700,opt,name=publish_generation,json=publishGeneration,proto3" json:"publish_generation,omitempty"`
 	// The leader has planned it while earlier cycles were in flight, so those may have taken numbers since base.
 	IsPipelined   bool `protobuf:"varint,720,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -871,13 +870,6 @@ func (x *Cycle) GetOperations() []*Operation {
 		return x.Operations
 	}
 	return nil
-}
-
-func (x *Cycle) GetPublishGeneration() uint64 {
-	if x != nil {
-		return x.PublishGeneration
-	}
-	return 0
 }
 
 func (x *Cycle) GetIsPipelined() bool {
@@ -1302,15 +1294,14 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\bR\x04last\"I\n" +
 	"\bMarkDead\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12'\n" +
-	"\x04call\x18\x02 \x01(\v2\x13.chunksched.v1.CallR\x04call\"\xe4\x01\n" +
+	"\x04call\x18\x02 \x01(\v2\x13.chunksched.v1.CallR\x04call\"\xb4\x01\n" +
 	"\x05Cycle\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12%\n" +
 	"\x0eexpired_number\x18\x03 \x01(\x04R\rexpiredNumber\x128\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
-	"operations\x12.\n" +
-	"\x12publish_generation\x18\xbc\x05 \x01(\x04R\x11publishGeneration\x12\"\n" +
+	"operations\x12\"\n" +
 	"\fis_pipelined\x18\xd0\x05 \x01(\bR\visPipelined\"\xf5\x05\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +

@@ -4,6 +4,7 @@ package placementtest
 import (
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +18,9 @@ import (
 
 // DatasetName is the dataset of a new Fixture, whose floor is 3.
 const DatasetName = "events"
+
+// createdAt is the time of the anchor that all fixtures share.
+var createdAt = time.Now()
 
 // Fixture applies commands to a state, and checks its invariants after each.
 type Fixture struct {
@@ -41,7 +45,7 @@ func New(t require.TestingT, onApply func(*pb.Command, *placement.Result)) *Fixt
 // NewAtVersion is New for a state of commandVersion.
 func NewAtVersion(t require.TestingT, commandVersion uint32, onApply func(*pb.Command, *placement.Result)) *Fixture {
 	f := &Fixture{State: placement.New(), T: t, Term: 1, OnApply: onApply}
-	f.MustRun(&pb.Command{CommandVersion: commandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
+	f.MustRun(&pb.Command{CommandVersion: commandVersion, UnixMilliseconds: createdAt.UnixMilli(), Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
 	f.CreateDataset(&pb.Dataset{Name: DatasetName})
 	return f
 }
@@ -263,8 +267,13 @@ func NewDatasetCommand(definition *pb.Dataset) *pb.Command {
 func NewSubmitCommand(t require.TestingT, current *placement.State, requests ...*pb.ChangeRequest) *pb.Command {
 	var effects []*pb.CatalogEffect
 	for _, request := range requests {
-		request.BasedOn = new(current.Number())
-		resolution, err := current.Catalog().ResolveChange(request, "publisher", current.Number())
+		// A real call waits for the publication of the dataset's creation.
+		number := current.Number()
+		if dataset := current.Dataset(request.GetDataset()); !dataset.IsZero() {
+			number = max(number, dataset.CreatedAt())
+		}
+		request.BasedOn = new(number)
+		resolution, err := current.Catalog().ResolveChange(request, "publisher", number)
 		require.NoError(t, err)
 		effects = append(effects, resolution.Effect)
 	}
