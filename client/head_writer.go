@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -20,6 +21,8 @@ const (
 	// Both are below a scheduler's limits for one caller.
 	maxHeadWriterBytes = 64 << 20
 	maxHeadWriterCalls = 512
+	// maxHeadWriterBounds limits the memory of a writer that finalizes nothing.
+	maxHeadWriterBounds = 1 << 20
 )
 
 // ErrWriterClosed is the error of a HeadWriter after Close. Its unanswered calls may have been accepted.
@@ -50,6 +53,8 @@ type HeadWriter struct {
 	// last is a completed call without a change until the first Append.
 	last         *HeadCall
 	finalizedKey *int64
+	// bounds has, in key order, the starts and ends of the chunks that are not final, as far as they are known.
+	bounds []int64
 }
 
 // HeadCall is one call of a HeadWriter.
@@ -94,7 +99,9 @@ func (c *Client) GetWriter(ctx context.Context, dataset, name string) (*pb.Write
 	if index := slices.IndexFunc(info.Writers, func(writer *pb.Writer) bool { return writer.Name == name }); index >= 0 {
 		return info.Writers[index], nil
 	}
-	return &pb.Writer{Dataset: dataset, Name: name, NextSequence: 1, NextKey: info.EndKey}, nil
+	return &pb.Writer{
+		Dataset: dataset, Name: name, NextSequence: 1, NextKey: info.EndKey, FinalizedKey: info.Dataset.FinalizedKey,
+	}, nil
 }
 
 // OpenHeadWriter continues after the last call that the cluster has accepted under name. ctx limits only the opening.
@@ -111,20 +118,55 @@ func (c *Client) OpenHeadWriter(
 		last: &HeadCall{Sequence: state.NextSequence - 1, fingerprint: state.Fingerprint, done: make(chan struct{})},
 	}
 	close(w.last.done)
+	if state.FinalizedKey != nil {
+		w.bounds = []int64{state.GetFinalizedKey()}
+	}
 	w.ctx, w.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	return w, nil
 }
 
 // State returns what the cluster knew of the writer at its opening: NextKey is where its chunks end, and Stop is set
-// if a change has failed. A process that does not know which fork those chunks have starts with Reorganize from the
-// dataset's finalized key. The result must not be modified.
+// if a change has failed. A process that does not know which fork those chunks have starts with Reorganize from
+// FinalizedKey. The result must not be modified.
 func (w *HeadWriter) State() *pb.Writer { return w.state }
 
-// SetFinalizedKey makes the later calls raise the dataset's finalized key to key.
+// SetFinalizedKey makes the later calls raise the dataset's finalized key to FindChunkStart(key), so that a
+// reorganization from key upward stays possible.
 func (w *HeadWriter) SetFinalizedKey(key int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.finalizedKey = &key
+}
+
+// FindChunkStart returns where a reorganization of the keys from key upward must start, because it cannot split a
+// chunk. For a chunk from before the opening, that is State's FinalizedKey, or key itself if there is none.
+func (w *HeadWriter) FindChunkStart(key int64) int64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if count := w.countBoundsUpTo(key); count > 0 {
+		return w.bounds[count-1]
+	}
+	return key
+}
+
+func (w *HeadWriter) countBoundsUpTo(key int64) int {
+	return sort.Search(len(w.bounds), func(index int) bool { return w.bounds[index] > key })
+}
+
+// recordChunk returns the finalized key for the chunk's call, or nil.
+func (w *HeadWriter) recordChunk(object Object, reorganize bool) *int64 {
+	if count := w.countBoundsUpTo(object.Start); reorganize || count == len(w.bounds) {
+		w.bounds = append(w.bounds[:count], object.Start, object.End)
+		if count > 0 && w.bounds[count-1] == object.Start {
+			w.bounds = slices.Delete(w.bounds, count, count+1)
+		}
+	}
+	w.bounds = w.bounds[max(len(w.bounds)-maxHeadWriterBounds, 0):]
+	if w.finalizedKey == nil || w.countBoundsUpTo(*w.finalizedKey) == 0 {
+		return nil
+	}
+	w.bounds = w.bounds[w.countBoundsUpTo(*w.finalizedKey)-1:]
+	return new(w.bounds[0])
 }
 
 // Append adds a chunk, or replaces the writer's own chunk with that range. It blocks only while 512 calls or 64 MiB are
@@ -134,7 +176,7 @@ func (w *HeadWriter) Append(ctx context.Context, object Object) (*HeadCall, erro
 }
 
 // Reorganize is Append, but also removes every chunk from object.Start upward, atomically. That key must not be below
-// the finalized key, or inside a chunk.
+// the finalized key, or inside a chunk; see FindChunkStart.
 func (w *HeadWriter) Reorganize(ctx context.Context, object Object) (*HeadCall, error) {
 	return w.startCall(ctx, object, true)
 }
@@ -155,8 +197,8 @@ func (w *HeadWriter) startCall(ctx context.Context, object Object, reorganize bo
 	w.last = call
 	options := PutOptions{ChangeOptions: ChangeOptions{
 		BasedOn: w.options.BasedOn, AllowEmpty: w.options.AllowEmpty, AllowSchemaChange: w.options.AllowSchemaChange,
-		Writer: w.state.Name, Sequence: call.Sequence, Reorganize: reorganize, FinalizedKey: w.finalizedKey,
-		fingerprint: call.fingerprint, previousFingerprint: previous.fingerprint,
+		Writer: w.state.Name, Sequence: call.Sequence, Reorganize: reorganize,
+		FinalizedKey: w.recordChunk(object, reorganize), fingerprint: call.fingerprint, previousFingerprint: previous.fingerprint,
 	}}
 	go func() {
 		defer w.window.Release(weight)

@@ -58,8 +58,8 @@ func convertMessage(message proto.Message) map[string]any {
 				items[itemIndex] = convertValue(field, value.List().Get(itemIndex))
 			}
 			object[string(field.Name())] = items
-		case field.HasOptionalKeyword() && field.Kind() == protoreflect.BoolKind && !reflected.Has(field):
-			// Its default need not be false.
+		case field.HasOptionalKeyword() && !reflected.Has(field) && field.Name() != "download_rate":
+			// Its default need not be false or zero.
 		case isNestedMessage(field.Message()):
 			if reflected.Has(field) {
 				object[string(field.Name())] = convertValue(field, value)
@@ -75,7 +75,8 @@ func convertMessage(message proto.Message) map[string]any {
 
 // isNestedMessage holds for the submessages that have a field with the name of one of their parent's, or are mostly absent.
 func isNestedMessage(descriptor protoreflect.MessageDescriptor) bool {
-	return slices.ContainsFunc([]proto.Message{(*pb.Patch)(nil), (*pb.ArchiveStatus)(nil), (*pb.PartsStatus)(nil), (*pb.WorkerRoute)(nil)}, func(message proto.Message) bool {
+	return slices.ContainsFunc([]proto.Message{(*pb.Patch)(nil), (*pb.ArchiveStatus)(nil), (*pb.PartsStatus)(nil), (*pb.WorkerRoute)(nil),
+		(*pb.WriterStop)(nil)}, func(message proto.Message) bool {
 		return message.ProtoReflect().Descriptor() == descriptor
 	})
 }

@@ -86,7 +86,7 @@ func newRootCommand() *cobra.Command {
 		newCheckCommand(),
 		newVersionCommand(),
 	)
-	addSection(root, "Publish and read", newDatasetCommand(), newChunkCommand(), newChangeCommand(), newSnapshotCommand(), newQueryCommand())
+	addSection(root, "Publish and read", newDatasetCommand(), newChunkCommand(), newChangeCommand(), newCompactCommand(), newSnapshotCommand(), newQueryCommand())
 	addSection(root, "Deploy", newInitCommand(), newTokenCommand(), newSchedulerCommand(), newWorkerCommand(), newGatewayCommand(), newOriginCommand())
 	addSection(root, "Operate",
 		newStatusCommand(), newNodeCommand(), newLeaderCommand(), newConfigCommand(),

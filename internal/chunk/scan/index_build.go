@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/index"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -39,10 +38,7 @@ func BuildIndex(
 	fields []Condition,
 ) ([]byte, error) {
 	processorCount := runtime.GOMAXPROCS(0)
-	table, err := openLocalTable(ctx, Resources{
-		Processors: NewProcessors(2 * processorCount), Budget: new(memorybudget.Budget), MaxCPUTime: math.MaxInt64,
-		RequiredScopes: []memorybudget.Scope{{Description: "an index", Limit: (processorCount + 1) * MaxJobMemory}},
-	}, source, keyField)
+	table, err := openLocalTable(ctx, newLocalResources(), source, keyField)
 	defer table.closeTable()
 	if err != nil {
 		return nil, err

@@ -112,3 +112,16 @@ func (c *Catalog) cancelYieldingCompactions(change Change) {
 		})
 	}
 }
+
+// FindCorrection returns the change that decided a visible version's keys last, if it replaced chunks and is no
+// reorganization. A compaction of the version would prevent its revert.
+func (c *Catalog) FindCorrection(version Version) *pb.Change {
+	entry, found := c.history.findEntry(version.stamp.change)
+	if !found || entry.isAppend {
+		return nil
+	}
+	if status := entry.decodeStatus(); status.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE && status.GetRemovedCount() > 0 {
+		return status
+	}
+	return nil
+}

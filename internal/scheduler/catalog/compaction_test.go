@@ -61,7 +61,8 @@ func TestCompactionKeepsTheHighestStamp(t *testing.T) {
 	f.requireRefusal(&pb.ChangeRequest{Dataset: datasetName, RevertChange: correction.GetId()}, Conflict, "only part of")
 	f.completeChange(f.mustSubmit(newBasedAddition(base, newCountedChunk("whole", 0, 3))).GetId())
 	require.Equal(t, "whole@0:3 a3@3:4", f.describeVisible(), "a base from before the compaction stays valid")
-	require.Equal(t, []uint64{f.lastChange, correction.GetId()}, slices.Collect(f.LatestEndedChangeIDs(true)))
+	require.Equal(t, f.lastChange, f.FindCorrection(f.Dataset(datasetName).FindVisible(0)).GetId())
+	require.Nil(t, f.FindCorrection(f.Dataset(datasetName).FindVisible(3)))
 }
 
 func TestCompactionYieldsUntilItIsDecided(t *testing.T) {

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -63,17 +65,19 @@ func (d Dataset) validateFinalizedKey(key *int64) error {
 	return nil
 }
 
-// checkReorganizationIsNotFinal includes the finalized keys of the writer's pending changes.
-func (r *resolver) checkReorganizationIsNotFinal(keys keyRange) error {
-	finalized := allKeys.start
-	if r.dataset.finalizedKey != nil {
-		finalized = *r.dataset.finalizedKey
-	}
-	for _, pending := range r.dataset.getWriterQueue(r.request.GetWriter().GetName()).Scan {
-		if r.work++; pending.finalizedKey != nil {
+// getFinalizedKeyAfterWriter includes the writer's pending changes. It returns the lowest key if there is none.
+func (d Dataset) getFinalizedKeyAfterWriter(name string) int64 {
+	finalized := *cmp.Or(d.finalizedKey, &allKeys.start)
+	for _, pending := range d.getWriterQueue(name).Scan {
+		if pending.finalizedKey != nil {
 			finalized = max(finalized, min(*pending.finalizedKey, pending.requestedEnd))
 		}
 	}
+	return finalized
+}
+
+func (r *resolver) checkReorganizationIsNotFinal(keys keyRange) error {
+	finalized := r.dataset.getFinalizedKeyAfterWriter(r.request.GetWriter().GetName())
 	if keys.start >= finalized {
 		return nil
 	}

@@ -203,14 +203,9 @@ func (c *Catalog) RecentChangeIDs(before uint64, pendingOnly bool) iter.Seq[uint
 }
 
 // LatestEndedChangeIDs yields the IDs of the history's changes, except the unchanged ones, in the reverse order of their ends.
-// correctionsOnly also leaves out appends, reorganizations and compactions.
-func (c *Catalog) LatestEndedChangeIDs(correctionsOnly bool) iter.Seq[uint64] {
-	appends := &c.history.appends.entries
-	if correctionsOnly {
-		appends = &btree.Map[uint64, historyEntry]{}
-	}
+func (c *Catalog) LatestEndedChangeIDs() iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for entry := range iterateInOrder(&c.history.altering.entries, appends, true) {
+		for entry := range iterateInOrder(&c.history.altering.entries, &c.history.appends.entries, true) {
 			if !yield(entry.id) {
 				return
 			}

@@ -31,8 +31,8 @@ func TestAppendsDisplaceNoCorrectionFromTheHistory(t *testing.T) {
 	f.publishAppends(200, 1)
 	id := revert.GetId()
 	expected := []uint64{id + 1, id, id - 1, id - 2, id - 3, correction.GetId()}
-	require.Equal(t, expected, slices.Collect(f.LatestEndedChangeIDs(false)))
-	require.Equal(t, expected, slices.Collect(f.copyCatalog().LatestEndedChangeIDs(false)))
+	require.Equal(t, expected, slices.Collect(f.LatestEndedChangeIDs()))
+	require.Equal(t, expected, slices.Collect(f.copyCatalog().LatestEndedChangeIDs()))
 }
 
 func TestRevertAfterSeenChangesRefusesAHistoryThatHasLostAnAppend(t *testing.T) {

@@ -27,7 +27,7 @@ type writerQueue = btree.Map[uint64, Change]
 
 func getWriterKey(dataset, name string) string { return dataset + "\x00" + name }
 
-// getWriter returns a message that must not be modified, without next_key.
+// getWriter returns a message that must not be modified, without next_key and finalized_key.
 func (c *Catalog) getWriter(dataset, name string) *pb.Writer {
 	if writer, found := c.writers.Get(getWriterKey(dataset, name)); found {
 		return writer
@@ -57,6 +57,9 @@ func (c *Catalog) ListWriters(dataset Dataset) []*pb.Writer {
 		writers[index] = proto.CloneOf(stored)
 		if end := dataset.getEndAfterWriter(stored.GetName()); end != allKeys.start {
 			writers[index].NextKey = &end
+		}
+		if key := dataset.getFinalizedKeyAfterWriter(stored.GetName()); key != allKeys.start {
+			writers[index].FinalizedKey = &key
 		}
 	}
 	return writers

@@ -366,7 +366,7 @@ func (t *changeTracker) publishChanges() {
 		case !current.isStarted || !current.isReady() || change.IsDecisionInForce():
 		case current.proposedIn != t.StepCount && t.IsUnapplied(current.proposedIn):
 			// resynchronizeChanges brings it back.
-		case change.IsDecided() || t.wouldCancelAwaitedJoin(change):
+		case change.IsDecided() || t.wouldCancelAwaitedJoin(change) || t.awaitsPredecessor(change):
 			deferred = append(deferred, current)
 		case t.Step.WithholdsDecisions:
 			deferred, t.Step.HasWithheldDecisions = append(deferred, current), true

@@ -69,7 +69,12 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 			response.NextRange = &pb.KeyRange{Start: chunk.Start(), End: keys.GetEnd()}
 			break
 		}
-		response.Chunks = append(response.Chunks, c.summarizeVersion(c.state.Version(chunk.ID()), observed, now))
+		info := c.summarizeVersion(c.state.Version(chunk.ID()), observed, now)
+		if correction := c.state.Catalog().FindCorrection(chunk); correction != nil {
+			age := c.config.ReadWallClock().Sub(time.UnixMilli(correction.GetEndedAtUnixMilliseconds()))
+			info.CorrectionAgeSeconds = new(max(age, 0).Seconds())
+		}
+		response.Chunks = append(response.Chunks, info)
 	}
 	return response, nil
 }

@@ -117,7 +117,7 @@ func (c *Core) ListChanges(request *pb.ListChangesRequest, isAllowed func(datase
 	limit, scannedCount := int(min(cmp.Or(request.GetLimit(), defaultLimit), maxLimit)), 0
 	ids := c.state.Catalog().RecentChangeIDs(request.GetBeforeId(), request.GetPendingOnly())
 	if request.GetLatestEnded() {
-		ids = c.state.Catalog().LatestEndedChangeIDs(request.GetCorrectionsOnly())
+		ids = c.state.Catalog().LatestEndedChangeIDs()
 	}
 	for id := range ids {
 		scannedCount++

@@ -2178,11 +2178,9 @@ type ListChangesRequest struct {
 	SinceMilliseconds int64 `protobuf:"varint,6,opt,name=since_milliseconds,json=sinceMilliseconds,proto3" json:"since_milliseconds,omitempty"`
 	// Selects one page of the changes that ended last, latest first, without those that were unchanged.
 	// It ignores before_id and pending_only.
-	LatestEnded bool `protobuf:"varint,8,opt,name=latest_ended,json=latestEnded,proto3" json:"latest_ended,omitempty"`
-	// With latest_ended: leaves out appends, reorganizations and compactions.
-	CorrectionsOnly bool `protobuf:"varint,9,opt,name=corrections_only,json=correctionsOnly,proto3" json:"corrections_only,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	LatestEnded   bool `protobuf:"varint,8,opt,name=latest_ended,json=latestEnded,proto3" json:"latest_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChangesRequest) Reset() {
@@ -2260,13 +2258,6 @@ func (x *ListChangesRequest) GetSinceMilliseconds() int64 {
 func (x *ListChangesRequest) GetLatestEnded() bool {
 	if x != nil {
 		return x.LatestEnded
-	}
-	return false
-}
-
-func (x *ListChangesRequest) GetCorrectionsOnly() bool {
-	if x != nil {
-		return x.CorrectionsOnly
 	}
 	return false
 }
@@ -2585,9 +2576,11 @@ type ChunkInfo struct {
 	// Not zero until whole copies have replaced its parts. available_replicas is then the least among them.
 	PartCount uint32 `protobuf:"varint,13,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	// Those parts in order, in an answer of ExplainChunk.
-	Parts         []*ChunkInfo `protobuf:"bytes,14,rep,name=parts,proto3" json:"parts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Parts []*ChunkInfo `protobuf:"bytes,14,rep,name=parts,proto3" json:"parts,omitempty"`
+	// In an answer of ListChunks: the time since a correction decided its keys, while `change revert` can undo that.
+	CorrectionAgeSeconds *float64 `protobuf:"fixed64,30,opt,name=correction_age_seconds,json=correctionAgeSeconds,proto3,oneof" json:"correction_age_seconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ChunkInfo) Reset() {
@@ -2716,6 +2709,13 @@ func (x *ChunkInfo) GetParts() []*ChunkInfo {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *ChunkInfo) GetCorrectionAgeSeconds() float64 {
+	if x != nil && x.CorrectionAgeSeconds != nil {
+		return *x.CorrectionAgeSeconds
+	}
+	return 0
 }
 
 type ReplicaInfo struct {
@@ -5510,7 +5510,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"B\n" +
 	"\x11GetChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xae\x02\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x83\x02\n" +
 	"\x12ListChangesRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12!\n" +
 	"\fpending_only\x18\x02 \x01(\bR\vpendingOnly\x12\x1b\n" +
@@ -5518,8 +5518,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0eoldest_pending\x18\x05 \x01(\bR\roldestPending\x12-\n" +
 	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMilliseconds\x12!\n" +
-	"\flatest_ended\x18\b \x01(\bR\vlatestEnded\x12)\n" +
-	"\x10corrections_only\x18\t \x01(\bR\x0fcorrectionsOnlyJ\x04\b\a\x10\b\"x\n" +
+	"\flatest_ended\x18\b \x01(\bR\vlatestEndedJ\x04\b\a\x10\b\"x\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12$\n" +
 	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeIdJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"]\n" +
@@ -5540,7 +5539,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x120\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\x06chunks\x126\n" +
 	"\n" +
-	"next_range\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\tnextRangeJ\x04\b\x04\x10\x05\"\x9b\x04\n" +
+	"next_range\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\tnextRangeJ\x04\b\x04\x10\x05\"\xf1\x04\n" +
 	"\tChunkInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x05chunk\x12\x14\n" +
@@ -5557,7 +5556,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\f \x01(\x03R\x0eremainingBytes\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\r \x01(\rR\tpartCount\x12.\n" +
-	"\x05parts\x18\x0e \x03(\v2\x18.chunksched.v1.ChunkInfoR\x05parts\"\xc5\x02\n" +
+	"\x05parts\x18\x0e \x03(\v2\x18.chunksched.v1.ChunkInfoR\x05parts\x129\n" +
+	"\x16correction_age_seconds\x18\x1e \x01(\x01H\x00R\x14correctionAgeSeconds\x88\x01\x01B\x19\n" +
+	"\x17_correction_age_seconds\"\xc5\x02\n" +
 	"\vReplicaInfo\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x123\n" +
@@ -6093,6 +6094,7 @@ func file_chunksched_v1_api_proto_init() {
 	file_chunksched_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
+	file_chunksched_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

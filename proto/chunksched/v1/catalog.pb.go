@@ -2243,7 +2243,7 @@ type CatalogCheckpointRecord_UsageAccount struct {
 }
 
 type CatalogCheckpointRecord_Writer struct {
-	// Without next_key.
+	// Without next_key and finalized_key.
 	Writer *Writer `protobuf:"bytes,210,opt,name=writer,proto3,oneof"`
 }
 

@@ -2200,7 +2200,9 @@ type Writer struct {
 	// The value for the next call's previous_fingerprint.
 	Fingerprint uint64 `protobuf:"fixed64,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Set from a failure until the writer resumes.
-	Stop          *WriterStop `protobuf:"bytes,6,opt,name=stop,proto3" json:"stop,omitempty"`
+	Stop *WriterStop `protobuf:"bytes,6,opt,name=stop,proto3" json:"stop,omitempty"`
+	// The dataset's finalized key once its pending changes are visible.
+	FinalizedKey  *int64 `protobuf:"varint,7,opt,name=finalized_key,json=finalizedKey,proto3,oneof" json:"finalized_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2275,6 +2277,13 @@ func (x *Writer) GetStop() *WriterStop {
 		return x.Stop
 	}
 	return nil
+}
+
+func (x *Writer) GetFinalizedKey() int64 {
+	if x != nil && x.FinalizedKey != nil {
+		return *x.FinalizedKey
+	}
+	return 0
 }
 
 // WriterStop refuses the calls that would leave a hole. The writer resumes with a call that covers resume_key, or
@@ -3157,15 +3166,17 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"reorganize\x18\x03 \x01(\bR\n" +
 	"reorganize\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x121\n" +
-	"\x14previous_fingerprint\x18\x05 \x01(\x06R\x13previousFingerprint\"\xd9\x01\n" +
+	"\x14previous_fingerprint\x18\x05 \x01(\x06R\x13previousFingerprint\"\x95\x02\n" +
 	"\x06Writer\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12\x1e\n" +
 	"\bnext_key\x18\x04 \x01(\x03H\x00R\anextKey\x88\x01\x01\x12 \n" +
 	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\x12-\n" +
-	"\x04stop\x18\x06 \x01(\v2\x19.chunksched.v1.WriterStopR\x04stopB\v\n" +
-	"\t_next_key\"\xa6\x01\n" +
+	"\x04stop\x18\x06 \x01(\v2\x19.chunksched.v1.WriterStopR\x04stop\x12(\n" +
+	"\rfinalized_key\x18\a \x01(\x03H\x01R\ffinalizedKey\x88\x01\x01B\v\n" +
+	"\t_next_keyB\x10\n" +
+	"\x0e_finalized_key\"\xa6\x01\n" +
 	"\n" +
 	"WriterStop\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1a\n" +
