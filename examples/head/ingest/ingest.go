@@ -4,11 +4,14 @@ package ingest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/examples/head/fakechain"
 )
+
+const maxOpenAttempts = 5
 
 // Ingester writes Chain to Dataset, under the name Writer.
 type Ingester struct {
@@ -25,36 +28,57 @@ type Ingester struct {
 
 // Run continues wherever the dataset ends, so it can be called again after an error, and by a restarted process.
 func (i *Ingester) Run(ctx context.Context) error {
-	writer, err := i.Client.OpenHeadWriter(ctx, i.Dataset, i.Writer, client.HeadWriterOptions{})
+	writer, err := i.openWriter(ctx)
+	// The last calls of a former process can still arrive after the opening.
+	for attemptCount := 1; errors.Is(err, client.ErrConflict) && attemptCount < maxOpenAttempts; attemptCount++ {
+		writer, err = i.openWriter(ctx)
+	}
 	if err != nil {
 		return err
 	}
 	defer writer.Close()
-
-	// The blocks above the finalized key may be of any fork, so the first call replaces them all.
-	start, isReorganization := writer.State().GetFinalizedKey(), true
-	for i.Chain.GetFinalizedKey() < start || i.Chain.GetEnd() <= start {
-		i.Chain.Advance()
-	}
-	for next := time.Now(); ; start, isReorganization = i.Chain.Advance() {
-		if err := i.writeBlocks(ctx, writer, start, isReorganization); err != nil {
-			return err
-		}
-		if i.EndKey != 0 && i.Chain.GetEnd() >= i.EndKey {
-			_, err := writer.Flush(ctx)
-			return err
-		}
+	for next := time.Now(); i.EndKey == 0 || i.Chain.GetEnd() < i.EndKey; {
 		next = next.Add(i.Interval)
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(time.Until(next)):
 		}
+		start, isReorganization := i.Chain.Advance()
+		if _, err := i.writeBlocks(ctx, writer, start, isReorganization); err != nil {
+			return err
+		}
 	}
+	_, err = writer.Flush(ctx)
+	return err
+}
+
+// openWriter replaces the blocks above the finalized key, which may be of any fork. Once that call is accepted, the
+// cluster refuses those of every earlier process.
+func (i *Ingester) openWriter(ctx context.Context) (*client.HeadWriter, error) {
+	writer, err := i.Client.OpenHeadWriter(ctx, i.Dataset, i.Writer, client.HeadWriterOptions{})
+	if err != nil {
+		return nil, err
+	}
+	start := writer.State().GetFinalizedKey()
+	for i.Chain.GetFinalizedKey() < start || i.Chain.GetEnd() <= start {
+		i.Chain.Advance()
+	}
+	call, err := i.writeBlocks(ctx, writer, start, true)
+	if err == nil {
+		_, err = call.Wait(ctx)
+	}
+	if err != nil {
+		writer.Close()
+		return nil, err
+	}
+	return writer, nil
 }
 
 // writeBlocks sends the blocks from start upward as one chunk. It does not wait for the answer.
-func (i *Ingester) writeBlocks(ctx context.Context, writer *client.HeadWriter, start int64, isReorganization bool) error {
+func (i *Ingester) writeBlocks(
+	ctx context.Context, writer *client.HeadWriter, start int64, isReorganization bool,
+) (*client.HeadCall, error) {
 	write := writer.Append
 	if isReorganization {
 		// A chunk is replaced whole, and that of an earlier reorganization has several blocks.
@@ -68,5 +92,5 @@ func (i *Ingester) writeBlocks(ctx context.Context, writer *client.HeadWriter, s
 	if err == nil && i.OnCall != nil {
 		i.OnCall(call, start, isReorganization)
 	}
-	return err
+	return call, err
 }
