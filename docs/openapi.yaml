@@ -68,7 +68,7 @@ paths:
         - {name: limit, in: query, description: The default lists every chunk., schema: {type: integer, minimum: 1, maximum: 10000}}
         - name: cursor
           in: query
-          description: The next_cursor of the previous page, from any gateway. It replaces from, to and allow_gaps. It expires with the retention of its snapshot, at a recovery, and for a min_snapshot above it.
+          description: The next_cursor of the previous page, from any gateway. It replaces from, to and allow_gaps. It expires with the retention of its snapshot, at an accepted loss, and for a min_snapshot above it.
           schema: {type: string}
       responses:
         "200":

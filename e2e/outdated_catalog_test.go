@@ -25,7 +25,7 @@ func TestRolledBackArchiveListsNoInvitationsOrGarbage(t *testing.T) {
 	}
 }
 
-func TestDetectedRewindEndsTheSnapshotsOfItsEpoch(t *testing.T) {
+func TestDetectedRewindKeepsTheContentsOfASnapshot(t *testing.T) {
 	w := newWorkspace(t)
 	dev, rewindMachines := w.startRewindableCluster()
 	snapshot := w.putRows(100, 2)
@@ -39,5 +39,5 @@ func TestDetectedRewindEndsTheSnapshotsOfItsEpoch(t *testing.T) {
 	w.startNode(&gateway)
 	waitUntilNodeIsReady(t, gateway)
 	url := fmt.Sprintf("%s/v1/datasets/events/rows?snapshot=%d", gateway.URL, snapshot)
-	require.Contains(t, requireResponse(t, "GET", url, "", http.StatusGone), "snapshot_expired")
+	require.Equal(t, buildRows(0, 100, 2), requireResponse(t, "GET", url, "", http.StatusOK))
 }

@@ -105,7 +105,7 @@ func (q *Query) RetainSnapshot(number uint64) (release func(), isRetained bool) 
 	return q.router.selector.RecordHistoryRead(number, q.deadline)
 }
 
-// RetainChunk is RetainSnapshot for one chunk of the pinned snapshot, which can outlast the history at a recovery.
+// RetainChunk is RetainSnapshot for one chunk of the pinned snapshot, which can outlast the history at an accepted loss.
 func (q *Query) RetainChunk(chunk *Chunk) (release func()) {
 	if chunk.ReplacedAt == 0 {
 		return func() {}

@@ -16,3 +16,5 @@
 **Kept from the second attempt.** A query of a version's URL was not reported to the leader if its snapshot had ended, so its copies could be deleted under it. It is now, and a gateway reports its oldest retained version instead of the start of its history (`TestQueryOfAVersionOutsideTheHistoryIsReported`).
 
 **Tests.** `TestRecoveryKeepsTheSnapshotsOfTheRetention`, `TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication` and `TestRecoveryKeepsASnapshotThatNoArchivedRecordFollows` are expected to fail. `TestSnapshotsOfEarlierEpochsAreExactOrRefused` compares every readable snapshot after repeated recoveries from cut and rolled-back archives, and from disks with uncommitted entries. It has no rewind.
+
+**Fixed by [generations](../generations.md).** They are that evidence: a generation is archived before it is shown, so a rewind can issue a step again, but never with other contents. The catalog now stores the highest number of an expired version, and each full snapshot lists the generations that the last 64 seals have skipped. An accepted loss still ends the history, and so does a recovery for the numbers of an earlier release. If the archive lacks an expiry, the recovery retains that version again, and its snapshots are exact. The three tests pass, and a third of the seeds of the fourth have generations.

@@ -39,7 +39,11 @@ func (s *Snapshot) Checksum() uint64 {
 
 // ExtendedChecksum covers the fields of feature level 1.
 func (s *Snapshot) ExtendedChecksum() uint64 {
-	return s.entrySum.extended + s.totals.sums.extended + hashValues(countersSeed, uint64(countIf(s.proofsRequired)))
+	counters := hashValues(countersSeed, uint64(countIf(s.proofsRequired)))
+	for _, skipped := range s.skippedNumbers {
+		counters = hashValues(counters, skipped.GetFirst(), skipped.GetLast())
+	}
+	return s.entrySum.extended + s.totals.sums.extended + counters
 }
 
 // CombinedChecksum covers the fields of both checksums.

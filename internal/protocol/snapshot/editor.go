@@ -57,6 +57,9 @@ func newEditor(base *content, number uint64) *editor {
 func (e *editor) applyDelta(delta *pb.SnapshotDelta, applyChunks func(*editor, *pb.SnapshotDelta) error) error {
 	e.isFull, e.partial = delta.Full, delta.MorePages
 	e.historyStart = max(e.historyStart, delta.HistoryStart)
+	if len(delta.SkippedNumbers) > 0 {
+		e.skippedNumbers = delta.SkippedNumbers
+	}
 	e.lastVersion = max(e.lastVersion, delta.LastVersion)
 	e.proofsRequired = e.proofsRequired || delta.ProofsRequired
 	if delta.Settings != nil {

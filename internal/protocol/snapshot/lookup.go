@@ -3,8 +3,9 @@ package snapshot
 import (
 	"iter"
 	"math"
+	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Lookup returns the visible chunk of the dataset that contains key, or nil.
@@ -32,9 +33,10 @@ func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
 	}
 }
 
-// HasHistory reports whether number is in [HistoryStart, Number] and in the same epoch, because a recovery loses commits.
+// HasHistory reports whether number is in [HistoryStart, Number], and no recovery has skipped it.
 func (s *Snapshot) HasHistory(number uint64) bool {
-	return s.historyStart <= number && number <= s.number && nodeprotocol.GetEpoch(number) == nodeprotocol.GetEpoch(s.number)
+	isSkipped := func(skipped *pb.NumberRange) bool { return skipped.GetFirst() <= number && number <= skipped.GetLast() }
+	return s.historyStart <= number && number <= s.number && !slices.ContainsFunc(s.skippedNumbers, isSkipped)
 }
 
 // FindOldestRetained returns the last snapshot of the first replaced version that is retained, or Number if there is none.

@@ -69,6 +69,7 @@ func (s *Snapshot) iteratePages(isTransient bool, chunks iter.Seq[*Chunk]) iter.
 		p := pager{yield: yield, isTransient: isTransient, page: &pb.SnapshotDelta{
 			Number: s.number, Full: true, Settings: s.config.message, RevokedNodes: s.config.revokedNodes,
 			HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired,
+			SkippedNumbers: s.skippedNumbers,
 		}}
 		for dataset := range s.Datasets() {
 			size := len(dataset.Name) + len(dataset.KeyField)

@@ -179,6 +179,8 @@ type content struct {
 	totals         ChunkTotals
 	proofsRequired bool
 	historyStart   uint64
+	// skippedNumbers is that of pb.SnapshotDelta.
+	skippedNumbers []*pb.NumberRange
 	lastVersion    uint64
 	config         *clusterConfig
 	datasets       *btree.Map[string, *Dataset]

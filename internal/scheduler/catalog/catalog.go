@@ -41,6 +41,7 @@ type Catalog struct {
 	anchor            generation.Anchor
 	nextReservation   time.Duration
 	firstSealedNumber uint64
+	lastExpiredNumber uint64
 
 	settings settings.Settings
 	// heldRetention is a former, longer retention that is still in force. It was lowered by commit heldSince.

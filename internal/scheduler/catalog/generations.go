@@ -153,8 +153,8 @@ func (c *Catalog) encodeLineage() *pb.CatalogHistory {
 	encoded := &pb.CatalogHistory{
 		SupersededLineageIds: c.lineage.SupersededLineageIDs, Hashes: slices.Clip(c.lineage.Hashes),
 		Generation: c.lineage.Generation, NextReservationNanoseconds: int64(c.nextReservation),
-		FirstSealedNumber: c.firstSealedNumber,
-		AnchorGeneration:  c.anchor.Generation, AnchorUnixMilliseconds: c.anchor.Time.UnixMilli(),
+		FirstSealedNumber: c.firstSealedNumber, LastExpiredNumber: c.lastExpiredNumber,
+		AnchorGeneration: c.anchor.Generation, AnchorUnixMilliseconds: c.anchor.Time.UnixMilli(),
 	}
 	for _, seal := range c.lineage.Seals {
 		encoded.Seals = append(encoded.Seals, &pb.CatalogSeal{
@@ -180,6 +180,6 @@ func (c *Catalog) loadLineage(encoded *pb.CatalogHistory) {
 		})
 	}
 	c.anchor.Generation, c.anchor.Time = encoded.GetAnchorGeneration(), time.UnixMilli(encoded.GetAnchorUnixMilliseconds())
-	c.firstSealedNumber = encoded.GetFirstSealedNumber()
+	c.firstSealedNumber, c.lastExpiredNumber = encoded.GetFirstSealedNumber(), encoded.GetLastExpiredNumber()
 	c.nextReservation = time.Duration(encoded.GetNextReservationNanoseconds())
 }

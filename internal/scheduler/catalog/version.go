@@ -206,6 +206,9 @@ func (c *Catalog) expireVersion(version Version) {
 	if !version.IsPart() {
 		c.removeDetails(version)
 	}
+	if version.phase == Replaced && c.HasGenerations() {
+		c.lastExpiredNumber = max(c.lastExpiredNumber, version.ReplacedAt())
+	}
 	c.versions.Delete(version.id)
 	c.addUploadReferences(version, -1)
 	c.updateVersion(version, func() { version.phase, version.change = Expired, Change{} })

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
@@ -62,6 +63,12 @@ func (m *historyModel) recordCommit(_ *pb.Command, result *placement.Result) {
 	for version := range dataset.IterateVisibleVersions(0, historyKeyCount) {
 		m.visible[m.Number()] = append(m.visible[m.Number()], version.ID())
 	}
+	if m.Catalog().HasGenerations() {
+		first := generation.GetFirstNumber(generation.GetGeneration(m.Number()))
+		if expected, isKnown := m.visible[first]; isKnown {
+			require.Equal(m.t, expected, m.visible[m.Number()], "the contents of generation %d", first)
+		}
+	}
 }
 
 // runSteps decides changes, publishes all decided ones in one commit, and expires versions.
@@ -98,7 +105,10 @@ func (m *historyModel) recoverState() {
 	require.NoError(m.t, err)
 	source := m.archives[len(m.archives)-1]
 	recordCount, usesDisk := len(source.records), m.random.IntN(3) == 0
-	m.runSteps()
+	// Otherwise the disk would be rewound together with the archive, and would reserve the same generations again.
+	if !usesDisk || !m.Catalog().HasGenerations() {
+		m.runSteps()
+	}
 	if !usesDisk {
 		if m.random.IntN(4) == 0 {
 			source = m.archives[m.random.IntN(len(m.archives))]
@@ -143,6 +153,8 @@ func (m *historyModel) checkSnapshots() (readableCount int) {
 	for number, expected := range m.visible {
 		chunks, isReadable := newest.ChunksAsOf(number, placementtest.DatasetName, 0, historyKeyCount)
 		if !isReadable {
+			isLost := catalog.ContainsNumber(m.Catalog().ListLostNumbers(), number) || number > m.Number()
+			require.True(m.t, isLost || number < m.Catalog().HistoryStart(), "snapshot %d is refused", number)
 			continue
 		}
 		require.Equal(m.t, expected, collectVersionIDs(chunks), "snapshot %d", number)
@@ -155,9 +167,9 @@ func (m *historyModel) checkSnapshots() (readableCount int) {
 
 func TestSnapshotsOfEarlierEpochsAreExactOrRefused(t *testing.T) {
 	readableCount := 0
-	for seed := range uint64(100) {
+	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := &historyModel{Fixture: placementtest.NewAtVersion(t, 4+uint32(seed%2), nil), t: t, random: rand.New(rand.NewPCG(seed, 0)), visible: map[uint64][]uint64{}}
+			m := &historyModel{Fixture: placementtest.NewAtVersion(t, 4+uint32(seed%3), nil), t: t, random: rand.New(rand.NewPCG(seed, 0)), visible: map[uint64][]uint64{}}
 			m.SetFloor(1)
 			m.sealArchive()
 			m.OnApply = m.recordCommit

@@ -184,7 +184,8 @@ func (v *RoutingView) readChunks(batch *routingBatch) []pb.RoutingChunk {
 
 // BuildRoutingHeader returns the full routing snapshot without its chunks and its checksum.
 func (s *State) BuildRoutingHeader() *pb.SnapshotDelta {
-	header := &pb.SnapshotDelta{Number: s.number, Full: true, HistoryStart: s.historyStart, LastVersion: s.LastVersion(), ProofsRequired: true}
+	header := &pb.SnapshotDelta{Number: s.number, Full: true, HistoryStart: s.getRoutedHistoryStart(),
+		SkippedNumbers: s.catalog.ListSkippedNumbers(), LastVersion: s.LastVersion(), ProofsRequired: true}
 	header.Settings, header.RevokedNodes = s.routedSettings.ToProto(), s.RevokedNodes()
 	for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence(), s.number) {
 		header.Datasets = append(header.Datasets, dataset.ToRouting())

@@ -223,5 +223,8 @@ func (s *State) enterPhase(version Version, previous catalog.Phase) {
 	}
 }
 
-// HistoryStart is at least the ReplacedAt of every expired chunk.
+// HistoryStart is at least the ReplacedAt of every expired chunk, and the end of the last recovery.
 func (s *State) HistoryStart() uint64 { return s.historyStart }
+
+// getRoutedHistoryStart is that of the routing snapshot, whose history continues across a recovery.
+func (s *State) getRoutedHistoryStart() uint64 { return min(s.historyStart, s.catalog.HistoryStart()) }

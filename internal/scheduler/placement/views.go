@@ -16,7 +16,8 @@ const assignmentPageEntries = 400
 
 func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	result := s.transaction.result
-	delta := &pb.SnapshotDelta{Base: base, Number: s.number, HistoryStart: s.historyStart, LastVersion: s.LastVersion(), ProofsRequired: true}
+	delta := &pb.SnapshotDelta{Base: base, Number: s.number, HistoryStart: s.getRoutedHistoryStart(),
+		LastVersion: s.LastVersion(), ProofsRequired: true}
 	if result.SettingsChanged {
 		delta.Settings, delta.RevokedNodes = s.routedSettings.ToProto(), s.RevokedNodes()
 	}

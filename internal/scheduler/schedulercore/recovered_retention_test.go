@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
@@ -16,35 +16,41 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// hasHistory reports whether a gateway with the newest snapshot answers for the snapshot number.
-func (h *harness) hasHistory(number uint64) bool {
+// listVersionsAsOf returns what a gateway with the newest snapshot answers for the snapshot number, or nil.
+func (h *harness) listVersionsAsOf(number uint64) []uint64 {
 	newest, err := snapshot.ApplyPages(h.machine.NewFullSnapshot().Pages(new(sync.Mutex), false))
 	require.NoError(h.t, err)
-	return newest.HasHistory(number)
+	chunks, isRetained := newest.ChunksAsOf(number, "events", 0, 1)
+	if !isRetained {
+		return nil
+	}
+	ids := []uint64{}
+	for chunk := range chunks {
+		ids = append(ids, chunk.Version)
+	}
+	return ids
 }
 
-// The bug is open; see journal/bugs/recovery-expires-snapshots.md.
+func (h *harness) hasHistory(number uint64) bool { return h.listVersionsAsOf(number) != nil }
+
 func TestRecoveryKeepsTheSnapshotsOfTheRetention(t *testing.T) {
-	testenv.ExpectFailure(t, "the snapshot has expired")
 	h := decideCorrection(t)
 	number := h.machine.State().Number()
 	h.publishCorrection()
 	require.True(t, h.hasHistory(number))
 	h.recoverFromArchive()
 	h.finishRecovery(1, 2)
-	require.True(t, h.hasHistory(number), "the snapshot has expired")
+	require.Equal(t, []uint64{1}, h.listVersionsAsOf(number))
 }
 
-// The bug is open; see journal/bugs/recovery-expires-snapshots.md.
 func TestRecoveryKeepsASnapshotThatNoArchivedRecordFollows(t *testing.T) {
-	testenv.ExpectFailure(t, "the snapshot has expired")
 	h := decideCorrection(t)
 	archived := h.encodeBackup()
 	h.commitNumber()
 	number := h.machine.State().Number()
 	h.restoreBackup(archived)
 	h.finishRecovery(1, 2)
-	require.True(t, h.hasHistory(number), "the snapshot has expired")
+	require.Equal(t, []uint64{1}, h.listVersionsAsOf(number))
 }
 
 func TestRepeatedRecoveriesPostponeNoExpiry(t *testing.T) {
@@ -58,7 +64,7 @@ func TestRepeatedRecoveriesPostponeNoExpiry(t *testing.T) {
 	require.True(t, h.getVersion().IsZero() || h.getVersion().Phase() == catalog.Expired, "the replaced version is still retained after three retentions")
 }
 
-func TestRecoveryEndsTheHistoryAtAnUncertainPublication(t *testing.T) {
+func TestRecoveryKeepsTheNumberOfAnUncertainPublication(t *testing.T) {
 	for name, recoverState := range map[string]func(h *harness){
 		"only the decision is archived": func(h *harness) {
 			archived := h.encodeBackup()
@@ -79,12 +85,13 @@ func TestRecoveryEndsTheHistoryAtAnUncertainPublication(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := decideCorrection(t)
 			first := h.machine.State().Number() + 1
+			published := generation.GetFirstNumber(h.machine.State().Version(2).Change().Generation())
 			recoverState(h)
 			h.finishRecovery(1, 2)
 			require.False(t, h.machine.State().IsRestoring())
-			require.Greater(t, h.machine.Outline().HistoryStart(), h.machine.State().Catalog().EpochStart())
-			for number := first; number < first+10; number++ {
-				require.False(t, h.hasHistory(number), "snapshot %d", number)
+			for step := range uint64(10) {
+				require.Equal(t, []uint64{1}, h.listVersionsAsOf(first+step))
+				require.Equal(t, []uint64{2}, h.listVersionsAsOf(published+step))
 			}
 		})
 	}
@@ -113,36 +120,41 @@ func TestRecoveryAnswersNoSnapshotThatTheArchiveLacks(t *testing.T) {
 	h.publishCorrection()
 	archived := h.encodeBackup()
 	// A history that continued from the same archive has issued this number.
-	lostNumber := h.machine.State().Number() + 10
+	lostNumber := h.machine.State().Number() + generation.GetFirstNumber(1)
 	h.restoreBackup(archived)
 	h.finishRecovery(1, 2)
 	require.False(t, h.machine.State().IsRestoring())
-	require.Greater(t, h.machine.Outline().HistoryStart(), lostNumber)
+	require.Greater(t, h.machine.State().Number(), lostNumber)
 	require.False(t, h.hasHistory(lostNumber))
 }
 
-func TestRecoveryRevivesNoExpiredSnapshot(t *testing.T) {
-	h := decideCorrection(t)
-	h.publishCorrection()
-	archived := h.encodeBackup()
-	h.runFor(h.machine.State().Retention() + time.Minute)
-	historyStart := h.machine.Outline().HistoryStart()
-	require.NotZero(t, historyStart)
-	h.restoreBackup(archived)
-	h.finishRecovery(2)
-	require.False(t, h.machine.State().IsRestoring())
-	require.GreaterOrEqual(t, h.machine.Outline().HistoryStart(), historyStart)
-	require.False(t, h.hasHistory(historyStart-1))
+func TestRecoveryRevivesASnapshotOnlyWithItsVersions(t *testing.T) {
+	for name, expected := range map[string][]uint64{"the archive has the expiry": nil, "it lacks the expiry": {1}} {
+		t.Run(name, func(t *testing.T) {
+			h := decideCorrection(t)
+			h.publishCorrection()
+			archived := h.encodeBackup()
+			h.runFor(h.machine.State().Retention() + time.Minute)
+			historyStart := h.machine.Outline().HistoryStart()
+			require.NotZero(t, historyStart)
+			if expected == nil {
+				archived = h.encodeBackup()
+			}
+			h.restoreBackup(archived)
+			h.finishRecovery(2)
+			require.False(t, h.machine.State().IsRestoring())
+			require.Equal(t, expected, h.listVersionsAsOf(historyStart-1))
+			require.Equal(t, []uint64{2}, h.listVersionsAsOf(historyStart))
+		})
+	}
 }
 
-// The bug is open; see journal/bugs/recovery-expires-snapshots.md.
 func TestRecoveryKeepsTheSnapshotsBeforeAnUnarchivedPublication(t *testing.T) {
-	testenv.ExpectFailure(t, "the snapshot has expired")
 	h := decideCorrection(t)
 	number := h.machine.State().Version(1).VisibleFrom()
 	h.recoverFromArchive()
 	h.finishRecovery(1, 2)
-	require.True(t, h.hasHistory(number), "the snapshot has expired")
+	require.Equal(t, []uint64{1}, h.listVersionsAsOf(number))
 }
 
 func TestRecoveryRetainsALateCopyThatIsReadOrOfALostHistory(t *testing.T) {

@@ -2535,6 +2535,8 @@ type CatalogHistory struct {
 	NextReservationNanoseconds int64 `protobuf:"zigzag64,7,opt,name=next_reservation_nanoseconds,json=nextReservationNanoseconds,proto3" json:"next_reservation_nanoseconds,omitempty"`
 	// The lowest number that the seals of the last recovery have published.
 	FirstSealedNumber uint64 `protobuf:"varint,8,opt,name=first_sealed_number,json=firstSealedNumber,proto3" json:"first_sealed_number,omitempty"`
+	// The highest replaced_at of an expired version.
+	LastExpiredNumber uint64 `protobuf:"varint,20,opt,name=last_expired_number,json=lastExpiredNumber,proto3" json:"last_expired_number,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2621,6 +2623,13 @@ func (x *CatalogHistory) GetNextReservationNanoseconds() int64 {
 func (x *CatalogHistory) GetFirstSealedNumber() uint64 {
 	if x != nil {
 		return x.FirstSealedNumber
+	}
+	return 0
+}
+
+func (x *CatalogHistory) GetLastExpiredNumber() uint64 {
+	if x != nil {
+		return x.LastExpiredNumber
 	}
 	return 0
 }
@@ -4416,7 +4425,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\vcommit_ages\x18\x89\x04 \x01(\v2\x19.chunksched.v1.CommitAgesR\n" +
 	"commitAges\x12B\n" +
 	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x128\n" +
-	"\ahistory\x18\xbc\x05 \x01(\v2\x1d.chunksched.v1.CatalogHistoryR\ahistory\"\x89\x03\n" +
+	"\ahistory\x18\xbc\x05 \x01(\v2\x1d.chunksched.v1.CatalogHistoryR\ahistory\"\xb9\x03\n" +
 	"\x0eCatalogHistory\x120\n" +
 	"\x05seals\x18\x01 \x03(\v2\x1a.chunksched.v1.CatalogSealR\x05seals\x124\n" +
 	"\x16superseded_lineage_ids\x18\x02 \x03(\x06R\x14supersededLineageIds\x12\x16\n" +
@@ -4427,7 +4436,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x11anchor_generation\x18\x05 \x01(\x04R\x10anchorGeneration\x128\n" +
 	"\x18anchor_unix_milliseconds\x18\x06 \x01(\x03R\x16anchorUnixMilliseconds\x12@\n" +
 	"\x1cnext_reservation_nanoseconds\x18\a \x01(\x12R\x1anextReservationNanoseconds\x12.\n" +
-	"\x13first_sealed_number\x18\b \x01(\x04R\x11firstSealedNumber\"\xa9\x01\n" +
+	"\x13first_sealed_number\x18\b \x01(\x04R\x11firstSealedNumber\x12.\n" +
+	"\x13last_expired_number\x18\x14 \x01(\x04R\x11lastExpiredNumber\"\xa9\x01\n" +
 	"\vCatalogSeal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +

@@ -3676,6 +3676,8 @@ type SnapshotDelta struct {
 	PageIndex uint32 `protobuf:"varint,19,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
 	// The visible chunks of which nothing else has changed. They are not in chunks.
 	ReplicaUpdates []*ReplicaUpdate `protobuf:"bytes,25,rep,name=replica_updates,json=replicaUpdates,proto3" json:"replica_updates,omitempty"`
+	// In the first page of a full snapshot: the numbers that recoveries have skipped, which are not in its history.
+	SkippedNumbers []*NumberRange `protobuf:"bytes,730,rep,name=skipped_numbers,json=skippedNumbers,proto3" json:"skipped_numbers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3839,6 +3841,13 @@ func (x *SnapshotDelta) GetPageIndex() uint32 {
 func (x *SnapshotDelta) GetReplicaUpdates() []*ReplicaUpdate {
 	if x != nil {
 		return x.ReplicaUpdates
+	}
+	return nil
+}
+
+func (x *SnapshotDelta) GetSkippedNumbers() []*NumberRange {
+	if x != nil {
+		return x.SkippedNumbers
 	}
 	return nil
 }
@@ -5756,7 +5765,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\thit_count\x18\x03 \x01(\rR\bhitCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x04R\tbyteCount\x12#\n" +
-	"\rrefusal_count\x18\x05 \x01(\rR\frefusalCount\"\xc6\x06\n" +
+	"\rrefusal_count\x18\x05 \x01(\rR\frefusalCount\"\x8c\a\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -5779,7 +5788,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x13 \x01(\rR\tpageIndex\x12E\n" +
-	"\x0freplica_updates\x18\x19 \x03(\v2\x1c.chunksched.v1.ReplicaUpdateR\x0ereplicaUpdatesB\x14\n" +
+	"\x0freplica_updates\x18\x19 \x03(\v2\x1c.chunksched.v1.ReplicaUpdateR\x0ereplicaUpdates\x12D\n" +
+	"\x0fskipped_numbers\x18\xda\x05 \x03(\v2\x1a.chunksched.v1.NumberRangeR\x0eskippedNumbersB\x14\n" +
 	"\x12_extended_checksumJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"E\n" +
 	"\rReplicaUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
@@ -6121,63 +6131,64 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	46,  // 64: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	44,  // 65: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
 	43,  // 66: chunksched.v1.SnapshotDelta.replica_updates:type_name -> chunksched.v1.ReplicaUpdate
-	83,  // 67: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	84,  // 68: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	85,  // 69: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	83,  // 70: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	52,  // 71: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	19,  // 72: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	40,  // 73: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	48,  // 74: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	3,   // 75: chunksched.v1.ReportBatch.uncovered_positions:type_name -> chunksched.v1.Position
-	86,  // 76: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	83,  // 77: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	87,  // 78: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	65,  // 79: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	66,  // 80: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	51,  // 81: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	67,  // 82: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	50,  // 83: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
-	75,  // 84: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
-	74,  // 85: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	74,  // 86: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	74,  // 87: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	68,  // 88: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	74,  // 89: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	32,  // 90: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	85,  // 91: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	85,  // 92: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	12,  // 93: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	33,  // 94: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	24,  // 95: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	26,  // 96: chunksched.v1.NodeService.ReadCachedObject:input_type -> chunksched.v1.ReadCachedObjectRequest
-	30,  // 97: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	47,  // 98: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	54,  // 99: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
-	28,  // 100: chunksched.v1.PeerService.CacheObjectPiece:input_type -> chunksched.v1.ObjectPiece
-	56,  // 101: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	58,  // 102: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	59,  // 103: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	61,  // 104: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	63,  // 105: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	13,  // 106: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	34,  // 107: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	25,  // 108: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	27,  // 109: chunksched.v1.NodeService.ReadCachedObject:output_type -> chunksched.v1.ReadCachedObjectResponse
-	31,  // 110: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	53,  // 111: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	55,  // 112: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
-	29,  // 113: chunksched.v1.PeerService.CacheObjectPiece:output_type -> chunksched.v1.CacheObjectPieceResponse
-	57,  // 114: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	48,  // 115: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	60,  // 116: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	62,  // 117: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	64,  // 118: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	106, // [106:119] is the sub-list for method output_type
-	93,  // [93:106] is the sub-list for method input_type
-	93,  // [93:93] is the sub-list for extension type_name
-	93,  // [93:93] is the sub-list for extension extendee
-	0,   // [0:93] is the sub-list for field type_name
+	7,   // 67: chunksched.v1.SnapshotDelta.skipped_numbers:type_name -> chunksched.v1.NumberRange
+	83,  // 68: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	84,  // 69: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	85,  // 70: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	83,  // 71: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	52,  // 72: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	19,  // 73: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	40,  // 74: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	48,  // 75: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	3,   // 76: chunksched.v1.ReportBatch.uncovered_positions:type_name -> chunksched.v1.Position
+	86,  // 77: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	83,  // 78: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	87,  // 79: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	65,  // 80: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	66,  // 81: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	51,  // 82: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	67,  // 83: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
+	50,  // 84: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
+	75,  // 85: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
+	74,  // 86: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	74,  // 87: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	74,  // 88: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	68,  // 89: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	74,  // 90: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	32,  // 91: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	85,  // 92: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	85,  // 93: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	12,  // 94: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	33,  // 95: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	24,  // 96: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	26,  // 97: chunksched.v1.NodeService.ReadCachedObject:input_type -> chunksched.v1.ReadCachedObjectRequest
+	30,  // 98: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	47,  // 99: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	54,  // 100: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
+	28,  // 101: chunksched.v1.PeerService.CacheObjectPiece:input_type -> chunksched.v1.ObjectPiece
+	56,  // 102: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	58,  // 103: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	59,  // 104: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	61,  // 105: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	63,  // 106: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	13,  // 107: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	34,  // 108: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	25,  // 109: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	27,  // 110: chunksched.v1.NodeService.ReadCachedObject:output_type -> chunksched.v1.ReadCachedObjectResponse
+	31,  // 111: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	53,  // 112: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	55,  // 113: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
+	29,  // 114: chunksched.v1.PeerService.CacheObjectPiece:output_type -> chunksched.v1.CacheObjectPieceResponse
+	57,  // 115: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	48,  // 116: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	60,  // 117: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	62,  // 118: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	64,  // 119: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	107, // [107:120] is the sub-list for method output_type
+	94,  // [94:107] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
