@@ -42,6 +42,8 @@ type PutOptions struct {
 // No object is stored for an invalid file, for a change that the scheduler would refuse, or in a dry run.
 // The transfer of a large one overlaps those checks, and is aborted if one fails.
 //
+// A Parquet column of the type NULL is published with the type that a nearby chunk has for it.
+//
 // An object of up to 1 MiB is sent with its submission, and the leader validates and stores it.
 //
 // If the object resembles the chunks that it replaces, Put also uploads a patch, from
@@ -52,6 +54,12 @@ type PutOptions struct {
 func (c *Client) Put(ctx context.Context, dataset string, object Object, options PutOptions) (*pb.Change, error) {
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
+	}
+	if !options.AllowSchemaChange {
+		if typed := c.typeNullColumns(ctx, dataset, object); typed.File != nil {
+			defer typed.close()
+			object.Content, object.Size = typed, typed.Size()
+		}
 	}
 	// A fork shares no bytes with the chunks that it replaces.
 	options.NoPatch = options.NoPatch || options.Writer != "" && len(options.Bases) == 0

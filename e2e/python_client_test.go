@@ -18,7 +18,7 @@ type pythonClient struct {
 }
 
 func newPythonClient(t *testing.T) *pythonClient {
-	c := &pythonClient{workspace: newWorkspace(t), interpreter: findPython(t, "duckdb, pip, polars, pyarrow, setuptools")}
+	c := &pythonClient{workspace: newWorkspace(t), interpreter: findPython(t, "duckdb, fsspec, pip, polars, pyarrow, setuptools")}
 	var err error
 	c.repository, err = filepath.Abs("..")
 	require.NoError(t, err)
@@ -30,6 +30,7 @@ func newPythonClient(t *testing.T) *pythonClient {
 		c.getPath("source", "clients", "python", "tests"),
 		filepath.Join(c.repository, "internal", "chunk", "scan", "testdata"),
 		filepath.Join(c.repository, "examples", "python"),
+		filepath.Join(c.repository, "examples", "parquet"),
 	}
 	c.environment = []string{
 		"PATH=" + os.Getenv("PATH"), "PYTHONPATH=" + strings.Join(modulePaths, string(os.PathListSeparator)),
@@ -86,4 +87,10 @@ func TestPythonClientFromGitIndexesAContract(t *testing.T) {
 	c := newPythonClient(t)
 	c.installFromGit()
 	c.runTests("test_follow")
+}
+
+func TestColumnOfNullsIsNoSchemaChange(t *testing.T) {
+	c := newPythonClient(t)
+	c.installFromWheel()
+	c.runTests("test_null_columns")
 }

@@ -90,10 +90,13 @@ func newValueType(description *pb.ColumnType) *valueType {
 	kind, arguments, _ := strings.Cut(strings.TrimSuffix(annotation, ")"), "(")
 	first, second, _ := strings.Cut(arguments, ",")
 	switch {
-	case isInteger && (kind == "" || kind == "NULL"):
-		if t.setInteger(8*t.size, true); kind == "NULL" {
-			t.layout = Layout{Kind: KindNull}
-		}
+	case isInteger && kind == "NULL":
+		// Any condition fits, because no row has a value.
+		t.layout, t.compare = Layout{Kind: KindNull}, compareSigned
+		t.parse = func(string) ([][]byte, bool) { return [][]byte{make([]byte, t.size)}, true }
+		t.appendJSON = func([]byte, []byte) ([]byte, error) { return nil, errValueOfNullType }
+	case isInteger && kind == "":
+		t.setInteger(8*t.size, true)
 	case isInteger && kind == "INT":
 		bitCount, _ := strconv.Atoi(first)
 		t.setInteger(min(max(bitCount, 8), 8*t.size), second == "true")
@@ -345,7 +348,10 @@ func parseBoolean(text string) ([][]byte, bool) {
 	return [][]byte{{0}}, text == "false"
 }
 
-var errInvalidText = errors.New("a string is not UTF-8")
+var (
+	errInvalidText     = errors.New("a string is not UTF-8")
+	errValueOfNullType = errors.New("a column of the type NULL has a value")
+)
 
 func appendText(output, value []byte) ([]byte, error) {
 	if !utf8.Valid(value) {

@@ -3,7 +3,6 @@ package scan
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -42,7 +41,7 @@ func (t *valueType) appendTyped(output, value []byte) ([]byte, error) {
 	case kind == KindText || kind == KindBinary && t.layout.Size == 0:
 		return appendTypedBytes(output, value), nil
 	case kind == KindNull:
-		return nil, errors.New("a column of the type NULL has a value")
+		return nil, errValueOfNullType
 	case kind == KindFloat && math.IsNaN(decodeFloat(value)): // The JSON of an index has only one NaN.
 		value = encodeFloat(math.NaN(), t.size)
 	case t.physical == parquet.Int96:
