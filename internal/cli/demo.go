@@ -12,10 +12,11 @@ import (
 func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Query a local cluster while chunks are corrected and nodes are killed",
-		Long: `Starts a small cluster of separate processes, loads generated data, and queries
-it while it corrects chunks and kills a worker and the leading scheduler. It then
-checks every answer and the promises, prints the result and removes the cluster.`,
+		Short: "Follow a chain, and query a local cluster while chunks are corrected and nodes are killed",
+		Long: `Starts a small cluster of separate processes, and follows a generated chain through a
+reorganization and a compaction. On a second cluster, it loads generated data, and queries
+it while it corrects chunks and kills a worker and the leading scheduler. It checks every
+answer and the promises, prints the result and removes the clusters.`,
 		Example: "  chunksched demo",
 		Args:    requireArguments(),
 	}
@@ -25,6 +26,13 @@ checks every answer and the promises, prints the result and removes the cluster.
 		if err != nil {
 			return err
 		}
+		command.PrintErrln("1. A writer appends the blocks of a generated chain, and a follower receives them.")
+		batchCount, err := showLiveHead(command.Context(), command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		command.PrintErrf("After each of %d batches, the follower had exactly the rows of its snapshot.\n\n", batchCount)
+		command.PrintErrln("2. Clients query a history while chunks are corrected and nodes are killed.")
 		result, err := bench.Run(command.Context(), spec, bench.Options{Progress: command.ErrOrStderr()})
 		if err != nil {
 			return err

@@ -33,6 +33,7 @@ type devOptions struct {
 	assignments, sites        []string
 	// cacheSize is that of gateway.Config.
 	cacheSize int64
+	hasLiveHead bool
 }
 
 func newDevCommand() *cobra.Command {
@@ -64,6 +65,8 @@ even with an empty data_dir:
 	addParsedFlag(flags, &options.worker.DownloadBudget, parsePositiveRate, "download-budget", "200MB/s", "download `RATE` of each worker")
 	addParsedFlag(flags, &options.cacheSize, parseCacheSize, "cache-size", "",
 		"`SIZE` of each gateway's cache; 0 turns it off (default: that of gateway)")
+	flags.BoolVar(&options.hasLiveHead, "live-head", false,
+		"write a generated chain with reorganizations to the dataset "+liveHeadDataset+", and compact it")
 	flags.StringSliceVar(&options.sites, "sites", nil, "label new workers and gateways with these comma-separated `NAMES` in turn")
 	addSettingsFlag(flags, &options.assignments, "cluster setting `KEY=VALUE`; repeatable; cycle defaults to "+devCycle)
 	markRequired(command, "dir")
@@ -111,6 +114,14 @@ func runDev(command *cobra.Command, options devOptions) (err error) {
 		return err
 	}
 
+	if options.hasLiveHead {
+		_, stop, err := startLiveHead(command.Context(), cluster, devBlockInterval, command.ErrOrStderr())
+		if err != nil {
+			return fmt.Errorf("--live-head: %w", err)
+		}
+		defer stop()
+	}
+
 	configPath := filepath.Join(options.directory, localcluster.ClientConfigFile)
 	if unregister, err := registerDevCluster(configPath); err != nil {
 		command.PrintErrf("warning: client commands need --config, because the cluster could not be registered: %v\n", err)
@@ -120,7 +131,7 @@ func runDev(command *cobra.Command, options devOptions) (err error) {
 	if err := cluster.Publish(); err != nil {
 		return err
 	}
-	if err := printDevGuide(command, cluster, options.directory); err != nil {
+	if err := printDevGuide(command, cluster, options); err != nil {
 		return err
 	}
 	reportExits(command, cluster)
@@ -198,8 +209,8 @@ func waitForSavedNodes(command *cobra.Command, cluster *localcluster.Cluster, no
 	}
 }
 
-func printDevGuide(command *cobra.Command, cluster *localcluster.Cluster, directory string) error {
-	gateways := cluster.ListNodes(localcluster.RoleGateway)
+func printDevGuide(command *cobra.Command, cluster *localcluster.Cluster, options devOptions) error {
+	gateways, directory := cluster.ListNodes(localcluster.RoleGateway), options.directory
 	output := newTable(command.OutOrStdout())
 	output.addLine("The cluster is ready: 3 schedulers, an origin, %s and %s.",
 		formatCount(len(cluster.ListNodes(localcluster.RoleWorker)), "worker"), formatCount(len(gateways), "gateway"))
@@ -213,6 +224,9 @@ func printDevGuide(command *cobra.Command, cluster *localcluster.Cluster, direct
 	output.addRow("  logs", filepath.Join(directory, localcluster.LogDirectory))
 	output.addLine("")
 	output.addLine("Try, in another terminal:")
+	if options.hasLiveHead {
+		output.addLine("  chunksched query %s --follow    # rows and reorganizations, as they arrive", liveHeadDataset)
+	}
 	output.addLine("  chunksched dataset create events")
 	output.addLine(`  printf '{"key":1,"text":"hello"}\n{"key":2,"text":"world"}\n' > rows.jsonl`)
 	output.addLine("  chunksched chunk put events rows.jsonl --range 0:100 --wait")
@@ -223,6 +237,9 @@ func printDevGuide(command *cobra.Command, cluster *localcluster.Cluster, direct
 	output.addLine("  chunksched status")
 	output.addLine("  chunksched dashboard    # prints a URL to open in a browser")
 	output.addLine("")
+	if !options.hasLiveHead {
+		output.addLine("With --live-head, dev also writes a chain that you can follow.")
+	}
 	output.addLine("Ctrl-C stops the cluster and keeps its data.")
 	return output.flush()
 }
