@@ -51,7 +51,7 @@ type Batch struct {
 // another gateway when a stream breaks off.
 //
 // The sequence ends with one error: that of ctx, ErrUnavailable once no gateway has delivered a batch for
-// Config.RetryTimeout, or a *QueryError. After the code history_expired, discard the rows and start without a cursor.
+// Config.RetryTimeout, or a *QueryError. After the status 410, discard the rows and start without a cursor.
 func (c *Client) FollowRows(ctx context.Context, query Query, cursor string) iter.Seq2[*Batch, error] {
 	return func(yield func(*Batch, error) bool) {
 		cursor := cursor

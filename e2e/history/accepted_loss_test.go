@@ -45,6 +45,7 @@ func (c *cluster) readSnapshot() uint64 {
 // continueFromSaved runs acceptLoss, and checks that nothing of the lost history passes for a part of the new one.
 func (c *cluster) continueFromSaved(random *rand.Rand, saved savedCluster, acceptLoss func()) {
 	lostSnapshot, lost, start := c.readSnapshot(), c.cloneHistory(&c.history), c.getTime()
+	lostCursor := c.followToHead(c.newStreamFollower(0)).cursor
 	acceptLoss()
 	c.waitForStatus("the numbers exceed the lost ones", func(status clusterStatus) bool { return status.Snapshot > lostSnapshot+epochGap })
 	c.waitForSchedulers()
@@ -57,6 +58,8 @@ func (c *cluster) continueFromSaved(random *rand.Rand, saved savedCluster, accep
 		r := read{Slots: slotRange{0, 1}}
 		c.readEvents(&r, gateway, fmt.Sprint("&min_snapshot=", lostSnapshot))
 		assert.Equal(c.t, "snapshot_expired", r.Failure, "a min_snapshot of the lost history")
+		c.sendQuery(&r, gateway, fmt.Sprintf("/v1/datasets/events/rows?follow=true&cursor=%s&min_snapshot=%d", lostCursor, lostSnapshot))
+		assert.Equal(c.t, "history_expired", r.Failure, "a cursor of the lost history")
 	}
 
 	// The jobs stay, because their IDs name the publishers.

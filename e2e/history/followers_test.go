@@ -53,10 +53,17 @@ type streamFollower struct {
 	rows map[int][]byte
 }
 
-// runStreamFollower stalls, and resumes on any gateway. After ctx has ended, it catches up with the idle cluster.
-func (c *cluster) runStreamFollower(ctx context.Context, random *rand.Rand, index int) {
-	f := &streamFollower{cluster: c, random: random, rows: map[int][]byte{}}
+func (c *cluster) newStreamFollower(index int) *streamFollower {
+	// A generator of its own keeps the faults of each seed.
+	f := &streamFollower{cluster: c, random: rand.New(rand.NewPCG(*firstSeed, uint64(index))), rows: map[int][]byte{}}
 	f.last.Follower, f.last.AllowsGaps, f.last.FromKey = index, index%3 != 2, index%2*(slotKeys+1)
+	return f
+}
+
+// runStreamFollower stalls, and resumes on any gateway. After ctx has ended, it catches up with the idle cluster.
+func (c *cluster) runStreamFollower(ctx context.Context, index int) {
+	f := c.newStreamFollower(index)
+	random := f.random
 	for sleepFor(ctx, 50*time.Millisecond) {
 		duration := time.Duration(random.Int64N(int64(10 * time.Second)))
 		streamContext, cancel := context.WithTimeout(ctx, duration)
@@ -67,6 +74,10 @@ func (c *cluster) runStreamFollower(ctx context.Context, random *rand.Rand, inde
 			sleepFor(ctx, time.Duration(random.Int64N(int64(2*maxQueryDuration))))
 		}
 	}
+	c.followToHead(f)
+}
+
+func (c *cluster) followToHead(f *streamFollower) *streamFollower {
 	minSnapshot := c.readSnapshot()
 	for deadline := time.Now().Add(waitTimeout); !f.last.IsLast && time.Now().Before(deadline); {
 		streamContext, cancel := context.WithDeadline(c.ctx, deadline)
@@ -75,6 +86,7 @@ func (c *cluster) runStreamFollower(ctx context.Context, random *rand.Rand, inde
 		sleepFor(c.ctx, pollInterval)
 	}
 	appendRecord(c, &c.history.LastBatches, f.last)
+	return f
 }
 
 // followGateway applies batches until the stream ends. With a minSnapshot, it returns true at the head.

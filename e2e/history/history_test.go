@@ -147,8 +147,7 @@ func (c *cluster) startReaders(random *rand.Rand) (stop func()) {
 	startReader(c.runFollower)
 	if bytes.Contains(c.requireCommand("query --help").stdout, []byte("--follow")) {
 		for index := range streamFollowerCount {
-			// A separate generator keeps the faults of each seed.
-			readers.Go(func() { c.runStreamFollower(ctx, rand.New(rand.NewPCG(*firstSeed, uint64(index))), index) })
+			readers.Go(func() { c.runStreamFollower(ctx, index) })
 		}
 	}
 	if c.hasRewrites {

@@ -77,7 +77,7 @@ type exchange struct {
 	headerSent bool
 	sentBytes  int64
 	isMetadata bool
-	// isFollowed marks a followed stream, whose duration is no latency.
+	// isFollowed marks a followed stream.
 	isFollowed bool
 	// needsEndMarker starts as the client's request for one. From headerSent on, it means that one is announced.
 	needsEndMarker bool
@@ -131,6 +131,9 @@ func (e *exchange) releaseSlots() {
 	}
 	e.releaseAdmission()
 }
+
+// isWaiting reports whether the request lasts until a change, so that its duration is no latency.
+func (e *exchange) isWaiting() bool { return e.isFollowed || e.parameters.Has(waitParameter) }
 
 func (e *exchange) releaseBuffers() {
 	if e.bufferBytes > 0 {

@@ -115,35 +115,46 @@ func (s *followedStream) setStart() error {
 	if err != nil {
 		return err
 	}
-	isResumed := s.parameters.Has(cursorParameter)
-	if isResumed && request.hasFrom {
-		return newProblem(codeInvalidParameter, "expected either from or cursor, which contains the first key")
-	}
-	if isResumed {
-		if s.cursor, err = decodeFollowCursor(s.parameters.Get(cursorParameter), s.dataset); err != nil {
-			return err
+	if s.allowsGaps = request.allowGaps; s.parameters.Has(cursorParameter) {
+		if request.hasFrom {
+			return newProblem(codeInvalidParameter, "expected either from or cursor, which contains the first key")
 		}
+		return s.resumeAtCursor()
 	}
-	// The cluster ID is known once a snapshot is.
+	// The cluster ID is known once a snapshot is, and must not be newer than the cursor's snapshot.
 	if err := s.pinSnapshot(0); err != nil {
 		return err
 	}
-	s.allowsGaps, s.wasStale = request.allowGaps, s.query.IsStale()
-	if !isResumed {
-		s.cursor.clusterHash = xxhash.Sum64String(s.server.router.ClusterID())
-		dataset, err := s.pinDataset(0)
-		if err != nil {
-			return err
-		}
-		if !request.hasFrom {
-			request.Start = math.MinInt64
-		}
-		s.cursor = followCursor{
-			clusterHash: s.cursor.clusterHash, createdAt: dataset.CreatedAt, snapshot: s.query.Snapshot().Number(),
-			fingerprint: dataset.Fingerprint(), from: request.Start, nextKey: request.Start, reachedKey: request.Start,
-		}
+	clusterHash := xxhash.Sum64String(s.server.router.ClusterID())
+	dataset, err := s.pinDataset(0)
+	if err != nil {
+		return err
+	}
+	if !request.hasFrom {
+		request.Start = math.MinInt64
+	}
+	s.wasStale, s.cursor = s.query.IsStale(), followCursor{
+		clusterHash: clusterHash, createdAt: dataset.CreatedAt, snapshot: s.query.Snapshot().Number(),
+		fingerprint: dataset.Fingerprint(), from: request.Start, nextKey: request.Start, reachedKey: request.Start,
 	}
 	return s.pinNewestSnapshot()
+}
+
+// resumeAtCursor checks the cursor before min_snapshot, which is often from the same lost history.
+func (s *followedStream) resumeAtCursor() (err error) {
+	if s.cursor, err = decodeFollowCursor(s.parameters.Get(cursorParameter), s.dataset); err != nil {
+		return err
+	}
+	for _, s.minSnapshot = range []uint64{0, s.minSnapshot} {
+		if err := s.pinSnapshot(0); err != nil {
+			return err
+		}
+		s.wasStale = s.query.IsStale()
+		if err := s.pinNewestSnapshot(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // joinSelection parses the filter, and then frees the request's buffers.

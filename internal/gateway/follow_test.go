@@ -262,7 +262,8 @@ func TestCursorOfAnotherHistoryIsRefused(t *testing.T) {
 	g := startGateway(t, cluster)
 	stream := g.follow("from=0", "")
 	resumption := followPath + "cursor=" + stream.readBatch().Cursor
-	requireProblem(t, startGateway(t, fakecluster.New(t, nil)).get(resumption), http.StatusGone, "history_expired")
+	requireProblem(t, startGateway(t, fakecluster.New(t, nil)).get(resumption+"&min_snapshot=2"),
+		http.StatusGone, "history_expired")
 	requireProblem(t, g.get(resumption[:len(resumption)-2]), http.StatusBadRequest, "invalid_cursor")
 	requireProblem(t, g.get(followPath+"cursor="), http.StatusBadRequest, "invalid_cursor")
 	for _, parameter := range []string{"from=0", "to=5", "limit=1", "snapshot=2", "explain=true"} {

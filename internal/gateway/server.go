@@ -127,7 +127,7 @@ func newMethodRefusal(methods ...string) http.HandlerFunc {
 }
 
 func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
-	observe := s.metrics.newObserver(route.name)
+	observeQuery, observeStream := s.metrics.newObserver(route.name), s.metrics.newObserver(followParameter)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		startedAt := time.Now()
 		// HTTP/2 resets a stream at its deadline even when no write is in progress.
@@ -135,6 +135,10 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 		current := &exchange{server: s, writer: writer, request: request, client: s.config.identifyClient(request), status: http.StatusOK}
 		s.reportUnnamedClient(request)
 		err := s.serveExchange(route, current)
+		observe := observeQuery
+		if current.isFollowed {
+			observe = observeStream
+		}
 		if err == nil {
 			observe(codeOK, startedAt, current.sentBytes)
 			current.recordLoad(startedAt, current.status)
@@ -149,7 +153,7 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 		}
 		observe(failure.Code, startedAt, current.sentBytes)
 		current.recordLoad(startedAt, failure.Status)
-		if failure.Code == codeClientClosed && !current.headerSent && !request.URL.Query().Has(waitParameter) {
+		if failure.Code == codeClientClosed && !current.headerSent && !current.isWaiting() {
 			s.metrics.abandonedRequests.Inc()
 		}
 		if s.config.AccessLog {

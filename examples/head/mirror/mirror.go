@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"net/http"
 	"slices"
 
 	"github.com/fathom-archive/chunksched/client"
@@ -28,7 +29,7 @@ type Mirror struct {
 func (m *Mirror) Run(ctx context.Context) error {
 	for {
 		err := m.followRows(ctx)
-		if refusal, isRefusal := errors.AsType[*client.QueryError](err); isRefusal && refusal.Code == "history_expired" {
+		if refusal, _ := errors.AsType[*client.QueryError](err); refusal != nil && refusal.Status == http.StatusGone {
 			// The cluster has lost the snapshot of the cursor, or the dataset is a new one.
 			m.rowsByKey, m.cursor = nil, ""
 		} else if !errors.Is(err, client.ErrUnavailable) {
