@@ -1,0 +1,56 @@
+# Followed streams
+
+## The problem
+
+A follower polled the change feed and read again. 200 of them caused 237 reads of one 37 kB table, a compaction looked like a reorganization, and each
+client had to get resumption right. The target is 10,000 followers with 100 filters on four processors, all within 0.2 s of the first, in 1 GB.
+
+## What a batch is
+
+A stream's whole state is its cursor: the snapshot, the dataset's fingerprint, and three keys (`from`, `nextKey`, `reachedKey`). Each batch is a pure
+function of the cursor and the newest snapshot (`follow_plan.go`). So a live stream and a resumption are one code path, and a follower that was slow gets
+one diff, not a queue of changes.
+
+- **`reachedKey` was not in the design.** A large correction lowers `next_key`. Without a second key, the stream would then wait for ever at a deleted
+  gap that it had passed before.
+- **A gateway cannot tell a deleted gap from one that was never filled,** once the deleted versions have expired. Snapshots could carry the catalog's
+  deleted ranges, but a dataset's message travels with each new finalized key. Skipping gaps below the finalized key is wrong for a backfill beside a live
+  head. So a stream passes a gap that retained versions cover, and otherwise waits and names `gap_end`.
+- **The history is the cluster's.** Another dataset's expiry moves its start past an idle cursor. The fingerprint shows that nothing changed in between,
+  so such a stream needs no voids and no periodic marker.
+- **`rowsChangedAt` is its own field.** The minimum of a chunk's stamp and its `visibleFrom` is the same number at first, but an identical put raises the stamp
+  without a delta. A version's row is full at 176 bytes, so the field is a rare one, with a bit in checkpoint pages.
+
+## Sharing
+
+| option | why not |
+| --- | --- |
+| each follower scans, from the block cache | 40,000 scans a second instead of 400 |
+| one goroutine for each filter broadcasts batches | followers differ in `from` and position, so late and resumed ones need a second path, and slow ones a queue |
+| cache each chunk's selected rows | a reorganization of 200 chunks needs its own read-ahead, which a scan has already |
+| **segments, keyed by filter, fingerprint and key range** | chosen |
+
+A scan writes into segments of about 2 MiB, and stays one ahead of the fastest follower. It never waits for a socket: it ends after 5 s without a request,
+and the next request starts another. Followers that wake within 0.5 s of each other find the same segment. A batch is sent only when all of its rows are in
+memory, so a failed read is retried within the stream.
+
+A correction's limit counts selected rows. Counting the chunk's bytes would make every correction of a 400 MB chunk resend the history to a follower of one contract.
+
+Small chunks are read whole although the dataset has indexes: 100 filters share one cached read, but would send 100 requests for the index.
+
+**Slow followers.** One holds at most one batch, in a budget. When that is full, streams that have been writing for 2 s are ended, and resume.
+A shorter write timeout for all would end slow but healthy links while memory is free.
+
+**Compression.** An encoder takes 2 MiB for each stream. Instead a segment is compressed once, as a zstd frame or as deflate blocks, and markers are stored
+blocks. A stream never ends regularly, so gzip needs no trailer. Go's inflater holds a stored block back until an empty one follows, which a test found.
+
+## Figures
+
+FIGURES
+
+## What remains
+
+- A stream's corrections are read one range after another, so a resumption after thousands of them takes a round trip for each.
+- A scan is shared only by equal filters. A thousand distinct ones scan each block a thousand times.
+- The simulator has no followers, and scenarios have no compaction.
+- A follower that starts after the retention waits at a deleted gap, unless it allows gaps.
