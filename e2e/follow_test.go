@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -188,10 +189,11 @@ func TestFollowersMirrorAChainThroughFaults(t *testing.T) {
 			return t.Failed() || !slices.ContainsFunc(waited, func(f *checkedFollower) bool { return f.nextKey.Load() < key })
 		})
 	}
-	for _, name := range []string{"gateway-1", "worker-1", "", "gateway-2"} {
+	for _, role := range []string{"gateway-1", "worker-1", "leader", "gateway-2"} {
 		for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
-			if name == "" || strings.HasPrefix(name, "scheduler") {
-				name = w.getStatus().Leader
+			name := role
+			if role == "leader" {
+				waitUntil(t, "a scheduler leads", func() bool { name = w.getStatus().Leader; return name != "" })
 			}
 			target := &dev.Nodes[slices.IndexFunc(dev.Nodes, func(candidate node) bool { return candidate.Name == name })]
 			require.NoError(t, syscall.Kill(target.PID, signal))
@@ -210,4 +212,21 @@ func TestFollowersMirrorAChainThroughFaults(t *testing.T) {
 	for index, f := range followers {
 		t.Logf("follower %d: %d batches checked, %d voids", index, f.checkedCount.Load(), f.voidCount.Load())
 	}
+}
+
+func TestExampleFollowsItsChain(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "3")
+	w.runCommand("dataset create chain")
+	binary := w.getPath("head")
+	output, err := exec.Command("go", "build", "-o", binary, "../examples/head").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	writer := w.startProcess(binary, "-interval", "100ms", "-reorganizations", "0.3")
+	follower := w.startProcess(binary, "-follow")
+	waitUntil(t, "the follower has passed a reorganization", func() bool {
+		writer.requireRunning(t)
+		follower.requireRunning(t)
+		_, rest, _ := strings.Cut(readFile(t, follower.outputPath), "voids the blocks")
+		return strings.Contains(rest, "has one fork of")
+	})
 }

@@ -37,5 +37,7 @@ func TestBinaryInstalledFromACloneRunsDemo(t *testing.T) {
 	demo.Stderr = &stderr
 	output, err = demo.Output()
 	require.NoError(t, err, "%s%s", output, stderr.String())
+	assert.Regexp(t, "(?s)drops its rows.*exactly the rows of its snapshot", stderr.String())
+	assert.Contains(t, stderr.String(), "has merged")
 	assert.Contains(t, string(output), "were complete and from one snapshot")
 }

@@ -32,7 +32,7 @@ type devOptions struct {
 	worker                    localcluster.NodeSpec
 	assignments, sites        []string
 	// cacheSize is that of gateway.Config.
-	cacheSize int64
+	cacheSize   int64
 	hasLiveHead bool
 }
 

@@ -27,7 +27,8 @@ const (
 	demoBlockInterval               = 250 * time.Millisecond
 )
 
-var liveHeadChain = fakechain.Config{Seed: 1, RowsPerBlock: 2, ReorganizationShare: 0.15, MaxDepth: 4}
+// liveHeadChain has its first reorganization after eight blocks.
+var liveHeadChain = fakechain.Config{Seed: 14, RowsPerBlock: 2, ReorganizationShare: 0.08, MaxDepth: 3}
 
 // liveHead writes and compacts a generated chain for dev and demo.
 type liveHead struct {

@@ -129,15 +129,20 @@ type phaseSamples map[string][]float64
 // addNewestChange adds the timeline of a dataset's newest change.
 func (p phaseSamples) addNewestChange(ctx context.Context, cluster *client.Client, dataset string) error {
 	for listed, err := range cluster.ListChanges(ctx, dataset, false) {
-		if err == nil {
-			listed, err = cluster.GetChange(ctx, listed.GetId())
+		if err != nil {
+			return err
 		}
-		for _, phase := range listed.GetTimeline() {
-			p[phase.GetName()] = append(p[phase.GetName()], phase.GetSeconds())
-		}
-		return err
+		return p.addChange(ctx, cluster, listed.GetId())
 	}
 	return nil
+}
+
+func (p phaseSamples) addChange(ctx context.Context, cluster *client.Client, id uint64) error {
+	change, err := cluster.GetChange(ctx, id)
+	for _, phase := range change.GetTimeline() {
+		p[phase.GetName()] = append(p[phase.GetName()], phase.GetSeconds())
+	}
+	return err
 }
 
 // String lists the medians in ascending order.

@@ -15,7 +15,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "testbed", SilenceUsage: true}
-	root.AddCommand(newAppendCommand(), newRewriteCommand(), newThroughputCommand(), newFollowersCommand())
+	root.AddCommand(newAppendCommand(), newRewriteCommand(), newThroughputCommand(), newFollowersCommand(), newHeadCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()
