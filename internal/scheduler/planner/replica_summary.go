@@ -105,7 +105,7 @@ func getTarget(version placement.Version) int {
 
 // listOperators returns the distinct operators of the workers.
 func listOperators(groups ...[]placement.Worker) []string {
-	operators := make([]string, 0, 4)
+	operators := make([]string, 0, 8)
 	for _, workers := range groups {
 		for _, worker := range workers {
 			if !slices.Contains(operators, worker.Operator()) {

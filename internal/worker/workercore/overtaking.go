@@ -19,6 +19,10 @@ func (c *Core) findOldestDownload(now time.Duration) (oldest *download) {
 		precedes := oldest == nil || cmp.Or(nodeprotocol.ComparePriority(d.order.Reason, oldest.order.Reason), cmp.Compare(d.order.Number, oldest.order.Number)) < 0
 		if precedes && now >= d.retries.retryAt && d.countUnrequestedBytes() > 0 && !c.hasSlowSource(d) {
 			oldest = d
+			// In a mass repair, the rest of a long queue differs only in being younger.
+			if compareUrgency(d, c.queue[len(c.queue)-1]) == 0 {
+				break
+			}
 		}
 	}
 	return oldest

@@ -45,13 +45,15 @@ func (d *download) getLengthRank() int {
 	return 2
 }
 
-func compareDownloads(a, b *download) int {
+func compareUrgency(a, b *download) int {
 	return cmp.Or(
 		cmp.Compare(a.getClass(), b.getClass()),
 		nodeprotocol.ComparePriority(a.order.Reason, b.order.Reason),
-		cmp.Compare(a.getLengthRank(), b.getLengthRank()),
-		cmp.Compare(a.order.Number, b.order.Number),
-		cmp.Compare(a.version, b.version))
+		cmp.Compare(a.getLengthRank(), b.getLengthRank()))
+}
+
+func compareDownloads(a, b *download) int {
+	return cmp.Or(compareUrgency(a, b), cmp.Compare(a.order.Number, b.order.Number), cmp.Compare(a.version, b.version))
 }
 
 func (c *Core) setQueued(d *download, queued bool) {
