@@ -34,8 +34,24 @@ func (s *State) indexIrregular(versions iter.Seq[Version]) {
 // floor of records, all listed on eligible, non-draining workers of distinct
 // operators. The cost is proportional to the result, not to the catalog.
 func (s *State) UnsettledVersions() iter.Seq[Version] {
-	var lists [][]Version
 	var workers []Worker
+	for worker := range s.Workers() {
+		if worker.UnsettlesVersions() {
+			workers = append(workers, worker)
+		}
+	}
+	return s.listUnsettledVersions(workers)
+}
+
+// IrregularVersions is UnsettledVersions without those that are unsettled only by the condition of a worker, which
+// are most of the catalog in a mass failure.
+func (s *State) IrregularVersions() iter.Seq[Version] { return s.listUnsettledVersions(nil) }
+
+// UnsettlesVersions reports whether no version with a record on the worker is settled.
+func (w Worker) UnsettlesVersions() bool { return !w.IsEligible() || w.draining }
+
+func (s *State) listUnsettledVersions(workers []Worker) iter.Seq[Version] {
+	var lists [][]Version
 	count := s.irregular.Len()
 	for change := range s.PendingChanges() {
 		lists, count = append(lists, change.adds), count+len(change.adds)
@@ -45,10 +61,8 @@ func (s *State) UnsettledVersions() iter.Seq[Version] {
 			}
 		}
 	}
-	for worker := range s.Workers() {
-		if !worker.IsEligible() || worker.draining {
-			workers, count = append(workers, worker), count+worker.VersionCount()
-		}
+	for _, worker := range workers {
+		count += worker.VersionCount()
 	}
 	// Above this share of the catalog, sorting costs more than a scan.
 	const maxShare = 8

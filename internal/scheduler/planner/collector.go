@@ -47,13 +47,13 @@ func (r retiredCopy) findReplica() placement.Replica {
 	return placement.Replica{}
 }
 
-// NewCollector scans the unsettled versions.
+// NewCollector scans the irregular versions.
 func NewCollector(current *placement.State) *Collector {
 	c := &Collector{
 		state: current, expired: expiredCopies{forgotten: map[forgottenCopy]bool{}},
 		partReadLimits: map[uint64]uint64{}, lostJoins: map[uint64]bool{},
 	}
-	for version := range current.UnsettledVersions() {
+	for version := range current.IrregularVersions() {
 		c.trackVersion(version, 0)
 		c.trackExpiredCopies(version, 0)
 		if whole := version.Parent(); !whole.IsZero() {

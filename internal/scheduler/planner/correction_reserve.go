@@ -96,7 +96,7 @@ func (t *changeTracker) addCorrectedBytes(byteCount int64) {
 // retention.
 func (t *changeTracker) resumeReserve() {
 	byCommit := map[uint64][]placement.Version{}
-	for version := range t.State.UnsettledVersions() {
+	for version := range t.State.IrregularVersions() {
 		if version.Phase() == catalog.Replaced && !version.IsPart() {
 			byCommit[version.ReplacedAt()] = append(byCommit[version.ReplacedAt()], version)
 		}

@@ -111,9 +111,14 @@ func newComponents(context *planning.Context) *Planner {
 
 // scanUnsettledVersions waits for the end of a recovery, until which nearly all are unsettled.
 func (p *Planner) scanUnsettledVersions() {
-	for version := range p.State.UnsettledVersions() {
+	for version := range p.State.IrregularVersions() {
 		if !isSettled(version) {
 			p.trackVersion(version)
+		}
+	}
+	for worker := range p.State.Workers() {
+		if worker.UnsettlesVersions() {
+			p.tasks.sweep.addWorker(worker)
 		}
 	}
 }

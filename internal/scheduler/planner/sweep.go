@@ -74,13 +74,14 @@ func (q *sweepQueue) addVersions(versions ...placement.Version) {
 }
 
 func (q *sweepQueue) addWorker(worker placement.Worker) {
+	if !worker.IsEligible() {
+		q.uncounted.addWorker(worker)
+	}
 	switch {
 	case fleet.IsLost(worker):
 		q.suspect.removeWorker(worker)
-		q.uncounted.addWorker(worker)
 		q.lost.addWorker(worker)
 	case worker.Liveness() == placement.Suspect:
-		q.uncounted.addWorker(worker)
 		q.suspect.addWorker(worker)
 	default:
 		q.other.addWorker(worker)

@@ -95,7 +95,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l.initializeWorkers(now)
 	l.gateways.initialize(core, now)
 	l.faults = quarantine.NewTracker(current, observedFleet{l}, core.config.Session)
-	for version := range current.UnsettledVersions() {
+	for version := range current.IrregularVersions() {
 		l.objects.ObserveVersion(version)
 	}
 	return l

@@ -31,7 +31,7 @@ func (c *Core) pushRetiredReplicas(stream *gatewayStream) {
 
 // listRetiredReplicas returns the oldest first.
 func listRetiredReplicas(current *placement.State) (replicas []*pb.RetiredReplica) {
-	for version := range current.UnsettledVersions() {
+	for version := range current.IrregularVersions() {
 		for replica := range version.Replicas() {
 			if replica.State() == placement.Retired && version.Phase() == catalog.Visible {
 				replicas = append(replicas, &pb.RetiredReplica{Version: version.ID(), Worker: replica.Worker().ID(), RetiredIn: replica.Since()})

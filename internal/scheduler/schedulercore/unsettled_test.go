@@ -47,3 +47,13 @@ func TestNewLeaderVisitsOnlyUnsettledVersions(t *testing.T) {
 
 	assert.Len(t, applyAndList(placement.NewEffectCommand(&pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: &pb.Dataset{Name: "history", Replicas: 2}}})), chunkCount+1)
 }
+
+func TestLostWorkerMakesNoVersionIrregular(t *testing.T) {
+	current := buildPlacedMachine(t, 3, 2000).State()
+	worker := current.Version(1).ReplicaAt(0).Worker()
+	loss := &pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID(), Liveness: placement.Dead}
+	cycle := &pb.Cycle{Base: current.Number(), Operations: []*pb.Operation{loss}}
+	require.NoError(t, current.Apply(0, &pb.Command{Command: &pb.Command_Cycle{Cycle: cycle}}).Err)
+	assert.Len(t, slices.Collect(current.UnsettledVersions()), 2000)
+	assert.Empty(t, slices.Collect(current.IrregularVersions()))
+}
