@@ -23,14 +23,27 @@ These entries are real placement, so they cannot shrink to one for each worker. 
 - **A new leader counts the chunks below their floor ahead of its reviews,** 65,536 in each step. It said "still counting" until its planner was idle, which a mass repair never is.
 - **A forwarder dials a worker once for all callers, until it answers.** 300 gateways each asked each scheduler to dial each of 192 silent workers: 57,600 dials within 20 s, which matches the measured 3,000 a second. One dial of at most 3 s for each worker makes that 64 a second, computed. A gateway likewise takes one detour at a time, and doubles its pause while the schedulers cannot reach the worker either.
 - **A report that completes a download of a small change precedes the reports of repairs** in a step. No test covers that order.
-- **New demands are merged toward the nearer end of their queue.** With five million queued, one insertion near the front moved them all, which was 40% of the planner's time. The gain was not measured again.
+- **Demands are stored in blocks.** With five million queued, one insertion moved half of them, which was 40% of the planner's time. A step of 4,096 insertions now takes 10 ms (`BenchmarkDemandQueueStep`).
+- **A lost worker's versions are listed when its turn comes.** Listing 13 million at once took 3.4 s of one commit. A new leader likewise scans only the irregular versions, not the whole catalog five times.
+- **The count finds last copies for the sweep.** It is 16 times as fast as the reviews, which need an hour for 13 million replicas.
+- **A change's probes have slots of their own.** At full size, the start of the repair delayed a rewrite by 5 s. Every worker then had new copies, which count only after a probe: 1,800 probes of three round trips, 128 at a time, in arrival order. The cause is inferred from that sum and the leader's profile, and the gain is not measured at full size.
+- **A join may take twice its transfer time** before its worker is named as faulty. At full size, [joins took 70 s instead of 36](part-transfers.md#joins), and `status` blamed two healthy workers.
 
-## A gateway with a tenth of a core
+## Measurements on real processes
 
-`bench` ran one gateway, ten workers and 10,000 chunks at 1,500 queries/s, and lost three workers. SIGSTOP held the gateway to 10% of one core for 40 s. In one run, at a load average of about 100, its 35 changes had a median of 0.26 s and a worst case of 3.4 s, during 8,900 repairs. The release was not run for comparison. An earlier run at a load average of 390 starved every node, and had 32 s.
+One run each, on loopback at a load average of about 200, unless it says full size.
 
-**The gateway still did not refuse its excess.** 34 queries timed out after 10 s, and 16,347 expired in the client's queue. That client has 256 connections, so I infer that the gateway never sees a queue long enough to count as an overload. Admission is unchanged.
+| case | result |
+| --- | --- |
+| a site with 8 of 24 workers falls silent, and returns: bytes that a gateway receives from schedulers in 10 s each | 13.1 and 2.8 kB with 5,000 chunks; 13.2 and 2.7 kB with 20,000; idle, 1 kB |
+| the leader stops while that site is silent: complete counts in `status` | after 2.6 s, with either number of chunks |
+| 20 edits of 20 MB while a quarter of the workers are suspect | at worst 1.9 s |
+| full size, the leader and 216 of 2,016 workers stop: new connections on a scheduler in the first 20 s | 250 to 390 a second, before the probes of last copies stopped using all three schedulers |
 
-## Not measured
+In that run each scheduler also sent 60 MB/s. They sent 34 full snapshots, and the harness has 33 observers, which always begin with one. So I infer that no gateway needed one.
 
-Unit tests count the entries, the steps and the dials. No run at full size has repeated the measurement. A gateway's control stream still has no priority over its queries: Go has none, and only the admission limit keeps the run queue short.
+[A starved gateway](starved-gateways.md) has its own page.
+
+## What remains
+
+The count takes 65,536 replicas in each full cycle. For the 13 million that `scenarios/target.yaml` loses, that is over three minutes, computed.
