@@ -45,6 +45,10 @@ type replicaStream struct {
 // openStream returns once a worker has started to answer.
 func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget) (*replicaStream, error) {
 	s := &replicaStream{query: q, chunk: chunk, target: target, ctx: ctx}
+	q.router.reads.countRead(chunk.Version)
+	if chunk.IsPart() && target.countWholeRead != nil {
+		target.countWholeRead()
+	}
 	request := q.newReadRequest(s.chunk)
 	request.IsAnswerStarted, request.Size = &q.isAnswerStarted, target.estimateSize(chunk)
 	if request.PreferredWorkerID = target.preferredWorkerID; target.mayRedirect {
@@ -61,13 +65,6 @@ func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget)
 	}
 	s.read = q.router.selector.StartRead(request, s, q.router.getTime())
 	s.awaitFirstAnswer()
-	if errors.Is(s.err, errRedirected) {
-		return s, s.err
-	}
-	q.router.reads.countRead(chunk.Version)
-	if chunk.IsPart() && target.countWholeRead != nil {
-		target.countWholeRead()
-	}
 	if s.read.WasRefused() {
 		q.router.reads.addDemand(chunk.Version, gatewaycore.Demand{RefusalCount: 1})
 	}

@@ -11,6 +11,9 @@ import (
 // parallel reads of one client, which slow down by themselves. Beyond it, waiting only adds retries and delay.
 const maxCapacityWaiters = 64
 
+// While its replicas shed load, a refused read waits for a heartbeat interval divided by shedTimeoutDivisor.
+const shedTimeoutDivisor = 2
+
 func isOverloaded(entry candidate) bool {
 	return entry.state == candidateFailed && entry.failure == Overloaded
 }
@@ -25,8 +28,11 @@ func (r *Read) isRefusedByAll() bool {
 }
 
 // tryAwaitCapacity reports whether a read that all replicas have refused may ask them again.
-func (r *Read) tryAwaitCapacity() bool {
-	r.wasRefused = true
+func (r *Read) tryAwaitCapacity(now time.Duration) bool {
+	isShed := r.mustShedLoad(now)
+	if r.wasRefused = true; isShed {
+		return false
+	}
 	if r.isCapacityWaiter || r.retryAt != timeline.Never {
 		return true
 	}
@@ -36,6 +42,28 @@ func (r *Read) tryAwaitCapacity() bool {
 	}
 	r.selector.capacityWaiterCount.Add(-1)
 	return r.selector.budget.takeToken(retryBurst)
+}
+
+// mustShedLoad shortens the waits for replicas that have kept an earlier read waiting for a retry period. Their queue
+// does not drain, so they would spend their uplinks on old reads, whose clients are about to give up.
+func (r *Read) mustShedLoad(now time.Duration) bool {
+	s, heartbeat := r.selector, r.selector.getHeartbeatInterval()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !r.wasRefused {
+		r.isSheddable = !slices.ContainsFunc(r.candidates, func(entry candidate) bool {
+			return isOverloaded(entry) && now >= s.workers[entry.worker.ID].shedsUntil
+		})
+	}
+	waitTime := now - r.failingSince
+	isShed := r.isSheddable && waitTime >= heartbeat/shedTimeoutDivisor
+	for _, entry := range r.candidates {
+		if health := s.workers[entry.worker.ID]; isOverloaded(entry) && (isShed || waitTime >= retryHeartbeats*heartbeat) {
+			health.shedsUntil = now + retryHeartbeats*heartbeat
+			s.workers[entry.worker.ID] = health
+		}
+	}
+	return isShed
 }
 
 func (r *Read) stopAwaitingCapacity() {

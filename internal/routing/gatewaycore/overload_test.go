@@ -2,6 +2,7 @@ package gatewaycore_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,23 @@ func TestExcessReadsFailAtOnceWhileFewWaitForCapacity(t *testing.T) {
 	for seed := range uint64(64) {
 		require.NoError(t, startRefusedRead(seed).err)
 	}
+}
+
+func TestRefusedReadsWaitBrieflyOnlyBehindAStandingQueue(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	selector := gatewaycore.NewSelector(fleet, "")
+	now := time.Duration(0)
+	measureRefusedRead := func() time.Duration {
+		read, startedAt := startRead(selector, fleet, 0, now), now
+		read.runToEnd(func(recordedAttempt) reply { return reply{gatewaycore.Overloaded, time.Millisecond} })
+		require.ErrorIs(t, read.err, gatewaycore.ErrNoReplica)
+		now = read.now
+		return now - startedAt
+	}
+	assert.GreaterOrEqual(t, measureRefusedRead(), 3*heartbeatInterval)
+	for range 10 {
+		assert.Less(t, measureRefusedRead(), 3*heartbeatInterval/2)
+	}
+	now += 3 * heartbeatInterval
+	assert.GreaterOrEqual(t, measureRefusedRead(), 3*heartbeatInterval)
 }

@@ -61,6 +61,8 @@ type Read struct {
 
 	// isCapacityWaiter means that Selector.capacityWaiterCount includes the read.
 	isCapacityWaiter, wasRefused bool
+	// isSheddable means that its replicas were shedding load when they first refused it.
+	isSheddable bool
 
 	// Each timer is Never unless it is running.
 	hedgeAt, bypassAt, retryAt time.Duration
@@ -123,7 +125,8 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	hasTimedOut := now-r.failingSince >= r.selector.Snapshot().Settings().AttemptTimeout()
 	// backoffTime already includes the wait for a scheduled round.
 	hasRoundLeft := r.retryAt != timeline.Never || r.backoffTime < retryHeartbeats*r.selector.getHeartbeatInterval()
-	mayRetry := !hasTimedOut && hasRoundLeft && (!r.isRefusedByAll() || r.tryAwaitCapacity()) || r.mustAwaitCapacity(now)
+	mayRetry := (!r.isRefusedByAll() || r.tryAwaitCapacity(now)) && !hasTimedOut && hasRoundLeft ||
+		r.mustAwaitCapacity(now)
 	switch {
 	case (awaitsInventory || r.hasCandidate(candidateFailed)) && mayRetry:
 		r.scheduleRound(now)

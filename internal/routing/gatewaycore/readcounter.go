@@ -74,6 +74,15 @@ func (r *ReadCounter) sortByCount() []versionCount {
 	return entries
 }
 
+func (r *ReadCounter) hasRefusals() bool {
+	for _, count := range r.counts {
+		if count.RefusalCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // findHottest returns the lowest of the most read versions, or zero.
 func (r *ReadCounter) findHottest() uint64 {
 	var hottest versionCount

@@ -18,11 +18,14 @@ const (
 	urgentReportsPerGraceWindow, urgentReportsPerHeartbeat = 24, 4
 )
 
-// isHotWindowComplete ends a window after one heartbeat interval if popularity has
+// isHotWindowComplete ends a window after one heartbeat interval if reads are refused, or if popularity has
 // moved: the most read version did not lead both previous windows. The first
 // window that it leads usually began before the move, and understates its rate.
 func (c *Core) isHotWindowComplete(window time.Duration) bool {
 	if window >= hotWindowHeartbeats*c.settings.HeartbeatInterval {
+		return true
+	}
+	if window >= c.settings.HeartbeatInterval && c.reads.hasRefusals() {
 		return true
 	}
 	if window < c.settings.HeartbeatInterval || c.leadingVersions[0] == 0 {

@@ -49,7 +49,9 @@ type workerHealth struct {
 	runningUntil time.Duration
 	// A duplicate of an engine attempt that has started before engineOvertakenUntil needs no permit.
 	engineOvertakenUntil time.Duration
-	refusals             refusalScore
+	// shedsUntil belongs to Read.mustShedLoad.
+	shedsUntil time.Duration
+	refusals   refusalScore
 	// pendingCount is the number of attempts without an answer yet.
 	pendingCount int32
 	failureCount uint8
