@@ -53,11 +53,12 @@ func (s *simulation) getServedEnd(served *snapshot.Snapshot, dataset int) int64 
 }
 
 // addNewestChunks adds the reads of a class that asks for the newest chunks. The workers get only
-// the misses of the gateways' caches, which keep a chunk for as long as it is among the newest.
+// the misses of the caches, which keep a chunk for as long as it is among the newest. The gateways of a site fetch
+// it through its owner, so they count as one cache.
 func (m *loadModel) addNewestChunks(class *scenario.QueryClass) {
 	s := m.s
 	datasets, appended := s.scenario.FindDatasets(class.Dataset), s.scenario.FindDatasets(s.scenario.Appends.Dataset)
-	gatewayCount := float64(s.scenario.Gateways)
+	cacheCount := float64(min(s.scenario.Gateways, max(len(s.scenario.Sites), 1)))
 	queryRate := m.rate * class.Share / float64(datasets.Count*class.Newest)
 	for dataset := datasets.First; dataset < datasets.First+datasets.Count; dataset++ {
 		seconds := s.scenario.Duration.Seconds()
@@ -70,8 +71,8 @@ func (m *loadModel) addNewestChunks(class *scenario.QueryClass) {
 			if visible := s.findVisibleChunk(chunk); exists && visible != nil {
 				size := class.GetMeanSize(chunk.Size)
 				rangeCount := float64(chunk.Size) / size
-				missRate := gatewayCount / seconds * rangeCount * -math.Expm1(
-					-queryRate*seconds/gatewayCount/rangeCount,
+				missRate := cacheCount / seconds * rangeCount * -math.Expm1(
+					-queryRate*seconds/cacheCount/rangeCount,
 				)
 				missRate += s.scenario.Queries.UncachedFraction * (queryRate - missRate)
 				m.newestChunks = append(m.newestChunks, m.addHotVersions(visible, missRate, size))

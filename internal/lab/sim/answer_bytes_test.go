@@ -33,12 +33,12 @@ func TestAnswersShareTheUplinks(t *testing.T) {
 	assert.Zero(t, overloaded.Queries.FailedAvoidable)
 }
 
-func TestEachGatewayFetchesTheNewestChunksOnce(t *testing.T) {
+func TestEachSiteFetchesTheNewestChunksOnce(t *testing.T) {
 	result := runOnThreeUplinks(t, `
 appends: {rate: 0.3/s}
 queries: {rate: 1000/s, mix: [{share: 1, response_size: 100kB, newest: 2}]}`)
-	// The queries ask for 100 MB/s, and four gateways fetch 0.3 MB/s each.
-	assert.InDelta(t, 1.2/3, result.MaxUplinkUse, 0.01)
+	// The queries ask for 100 MB/s, and the four gateways of the one site fetch 0.3 MB/s together.
+	assert.InDelta(t, 0.3/3, result.MaxUplinkUse, 0.01)
 	assert.Greater(t, result.Queries.Total, int64(50_000))
 	assert.Zero(t, result.Queries.Failed)
 }
