@@ -114,6 +114,15 @@ func (t *taskTable) isBusy(version placement.Version) bool {
 	return t.reads.rates[version.ID()] > float64(version.Floor())*t.fleet.GetReplicaLoad()
 }
 
+// areReadsRefused reports whether the holders of the version, or of its chunk's parts, send all that they can. A copy
+// from them would be slow, and would take half of what they have for reads.
+func (t *taskTable) areReadsRefused(version placement.Version) bool {
+	if version.IsPart() && version.IsLive() {
+		version = version.Parent()
+	}
+	return t.reads.byteLoads[version.ID()].refusalRate >= 1
+}
+
 // getExtraReason lets a busy part overtake the join of its version, which takes many times as long.
 func (t *taskTable) getExtraReason(version placement.Version) pb.Reason {
 	if version.IsPart() && t.isBusy(version) {

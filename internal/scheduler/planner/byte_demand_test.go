@@ -49,6 +49,20 @@ func TestExtraReplicasFollowBytesAndRefusals(t *testing.T) {
 	}
 }
 
+func TestExtraReplicasSpareHoldersThatRefuseReads(t *testing.T) {
+	for refusalCount, expectsOrigin := range map[uint32]bool{0: false, 500: true} {
+		h := newHarness(t)
+		version := h.addChunks(1, h.addCurrentWorkers(30, "", 20*chunkSize, 1000))[0]
+		reads := &pb.VersionReads{Version: version.ID(), ReadCount: 1500, ByteCount: 1000, RefusalCount: refusalCount}
+		for cycleCount := 0; version.CountEligible(placement.Assigned) == 0; cycleCount++ {
+			require.Less(t, cycleCount, 20)
+			h.runWithDemand(1, 2, reads)
+		}
+		sourceCounts := countSources([]placement.Version{version})
+		assert.Equal(t, expectsOrigin, len(sourceCounts) == 1 && sourceCounts[0] > 0, "sources: %v", sourceCounts)
+	}
+}
+
 func TestVisiblePartGetsExtraReplicasBeforeItsJoin(t *testing.T) {
 	h, _, _ := newPartsHarness(t)
 	change, version := h.putWithParts(0)

@@ -24,7 +24,8 @@ func (s *selector) selectSource(version placement.Version, reason pb.Reason, acc
 	destination, model := accepted.Node, &s.fleet.Model
 	needsPeer := s.tasks.isObjectSuspect(version)
 	// The holders of a pending part have just spent their budget on it.
-	prefersOrigin := s.Settings.PreferOrigin || version.IsPart() && version.Phase() == catalog.Pending
+	prefersOrigin := s.Settings.PreferOrigin || version.IsPart() && version.Phase() == catalog.Pending ||
+		s.tasks.areReadsRefused(version)
 	if prefersOrigin && !needsPeer && !s.fleet.IsHostStalled(version) || accepted.IsLocal {
 		return nil, false
 	}
