@@ -187,7 +187,7 @@ func (s *State) applyChangeOperation(operation *pb.Operation, change Change) boo
 			s.releaseReplicas(version)
 		}
 		s.discardParts(change, func(Version) bool { return true })
-	case kind == OpWithdrawDecision && s.hasLostFloor(change):
+	case kind == OpWithdrawDecision && s.canWithdraw(change):
 		return s.tryEffect(catalog.NewWithdrawEffect(change.ID()))
 	case kind == OpDecideChange && change.CheckDecidable() == nil && s.hasFloors(change):
 		s.discardParts(change, Version.hasConfirmedFloor)

@@ -386,6 +386,9 @@ func (t *changeTracker) publishDecisions() {
 	isInFlight := func(change placement.Change) bool { return t.IsUnapplied(t.byChange[change].publishedIn) }
 	isReady := func(change placement.Change) bool { return t.byChange[change].isReady() || isInFlight(change) }
 	changes := slices.DeleteFunc(t.State.ListPublishableChanges(t.Step.ArchivedSequence, isReady), isInFlight)
+	if !t.Step.IsPartial {
+		t.Step.BlockingChanges = t.State.ListBlockingChanges(t.Step.ArchivedSequence, isReady)
+	}
 	if len(changes) == 0 {
 		return
 	}

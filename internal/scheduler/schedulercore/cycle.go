@@ -49,6 +49,7 @@ func (l *leader) runDueCycle(now time.Duration) {
 		// Gateways get no commit of a recovery, so its rate of cycles can be higher.
 		l.extraCycleAt, l.burstRefilledAt = now+l.settings.Cycle/recoveryCyclesPerPeriod, now
 	}
+	l.scheduleWithdrawals(now)
 	l.proposeCycle(step)
 }
 
@@ -88,13 +89,9 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	l.addWorkerOperations(step)
 	l.objects.AddOperations(step)
 	l.faults.AddOperations(step)
-	for _, change := range l.state.ListDecisionsToWithdraw() {
-		if !step.IsFull() {
-			step.Add(&pb.Operation{Kind: placement.OpWithdrawDecision, Change: change.ID()})
-		}
-	}
 	l.recovery.downloads.prepareStep(step)
 	l.planner.Plan(step)
+	l.addWithdrawals(step)
 	l.probeDestinations(step)
 	// A drop relies on the liveness of the other holders.
 	if l.liveness.AreVerdictsCurrent(now) {

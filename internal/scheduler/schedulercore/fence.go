@@ -52,6 +52,8 @@ type workerVote struct {
 	witness *pb.WitnessReport
 	// These are the last votes under each kind of lease.
 	ordinary, extended voteTimes
+	// containedAt is the time of the last report whose position the catalog contains.
+	containedAt time.Duration
 }
 
 // voteTimes says that a vote, if isCast, arrived at receivedAt, and was cast after challengedAt.
@@ -79,6 +81,7 @@ func (l *leader) observeWorkerContact(report *pb.WorkerReport, now time.Duration
 	if vote.witness = report.GetWitness(); report.GetApplied() > l.state.Number() {
 		l.witnesses.recordNumber(report.GetName(), report.GetApplied())
 	} else if l.core.containsPosition(vote.witness.GetPosition()) {
+		vote.containedAt = now
 		times := voteTimes{isCast: true, receivedAt: now, challengedAt: l.decodeChallenge(vote.witness.GetChallenge(), now)}
 		if vote.witness.GetHasLease() {
 			vote.ordinary = times

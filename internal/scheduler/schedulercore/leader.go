@@ -45,6 +45,8 @@ type leader struct {
 	witnesses witnessTable
 	// decidedAt is the time of the last step with a decision.
 	decidedAt time.Duration
+	// blockedSince holds, by ID, when each decided change was first found to be unpublishable.
+	blockedSince map[uint64]time.Duration
 
 	formerInterval formerInterval
 
@@ -90,7 +92,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l.recovery, l.fence = resumeRecovery(core.timers, now), newFence(now)
 	l.fence.extendedLeaseNames = current.Catalog().Roster().GetExtendedLeaseNames()
 	l.resumeRollbackClaims(core.timers)
-	l.archive = newArchiveProgress(current, now)
+	l.archive, l.blockedSince = newArchiveProgress(current, now), map[uint64]time.Duration{}
 	l.timelines, l.lastSubmittedChange = newTimelineTable(), current.Catalog().LastChange()
 	l.initializeWorkers(now)
 	l.gateways.initialize(core, now)

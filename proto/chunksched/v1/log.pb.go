@@ -67,7 +67,8 @@ const (
 	// change: its decision is archived, and it has its floors. From command version 6 on, that must hold for
 	// each decision of its generation and of the earlier ones, and all those are published.
 	OperationKind_OPERATION_KIND_PUBLISH_CHANGE OperationKind = 20
-	// change: it is decided, and has lost a floor. It is undecided once that is published.
+	// change: it is decided, and has lost a floor or, from command version 6 on, delays later
+	// changes. It is undecided once that is published.
 	OperationKind_OPERATION_KIND_WITHDRAW_DECISION OperationKind = 33
 	// version: creates the parts of an undecided version.
 	OperationKind_OPERATION_KIND_SPLIT_VERSION OperationKind = 34

@@ -40,6 +40,8 @@ type Step struct {
 	FirstCopyBytes, MaxFirstCopyBytes int64
 	// WithholdsPublications keeps complete changes pending.
 	WithholdsPublications bool
+	// BlockingChanges are decided, lack a replica that counts, and delay another generation or change.
+	BlockingChanges []placement.Change
 	// WithholdsDecisions limits the rate of generations. HasWithheldDecisions means that it has delayed a change.
 	WithholdsDecisions, HasWithheldDecisions bool
 	// ExplainMissingValidation, unless nil, returns why the leader's checks do not yet allow a version's decision, or "".
