@@ -147,6 +147,8 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 	if s.catalog.IsOperatorRevoked(registration.GetOperator()) {
 		return false
 	}
+	// A recovery has lost the record of such a worker, whose first registration has had its effects.
+	isReadmitted := worker.IsZero() && s.catalog.FindContact(name) != nil && s.CommandVersion() >= 6
 	if worker.IsZero() {
 		s.lastWorker++
 		worker = Worker{&workerRow{id: s.lastWorker, name: name, liveness: Alive, draining: s.catalog.IsDrained(name)}}
@@ -160,7 +162,7 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 		worker.operator = operator
 		s.indexIrregular(worker.Versions())
 	}
-	if registration.GetSpec().GetAdopts() && !worker.spec.GetAdopts() {
+	if registration.GetSpec().GetAdopts() && !worker.spec.GetAdopts() && !isReadmitted {
 		s.beginFirstMigration()
 	}
 	s.countEngineWorker(worker, -1)

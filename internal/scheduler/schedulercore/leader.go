@@ -185,7 +185,6 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 		l.finishWitnessCheck(now)
 	}
 	l.observeRosterCommit(commit)
-	l.undoRepeatedMigration(commit)
 	// A fenced cycle of an earlier term is not the one in flight.
 	if cycle := commit.Command.GetCycle(); cycle != nil && cycle.GetTerm() == l.term {
 		l.finishCycle(commit.Err != nil, now)

@@ -1,31 +1,9 @@
 package schedulercore
 
 import (
-	"slices"
-
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// undoRepeatedMigration ends a migration that commit has started only because a recovery
-// had lost the records of the adopting workers. Their first registration is in the roster's contacts.
-func (l *leader) undoRepeatedMigration(commit *Commit) {
-	if cycle := commit.Command.GetCycle(); cycle != nil && commit.SettingsChanged && l.recovery.readmitsAdopters && l.settings.Migrating {
-		l.core.output.Propose(placement.NewEffectCommand(catalog.NewSettingsEffect(map[string]string{"migrating": "false"})))
-	}
-}
-
-// readmitsAdopters reports whether each adopting worker that step registers has lost its record, while no migration runs.
-func (l *leader) readmitsAdopters(step *planner.Step) bool {
-	return !l.settings.Migrating && !slices.ContainsFunc(step.Operations, func(operation *pb.Operation) bool {
-		registration := operation.GetRegistration()
-		worker := l.state.WorkerByName(registration.GetName())
-		isReadmitted := worker.IsZero() && l.state.Catalog().FindContact(registration.GetName()) != nil
-		return registration.GetSpec().GetAdopts() && !isReadmitted && (worker.IsZero() || !worker.Spec().GetAdopts())
-	})
-}
 
 // describeMigration scans the pending additions, so it is called only during a migration.
 func (l *leader) describeMigration() *pb.MigrationStatus {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -211,7 +210,6 @@ func TestGatewaysLearnOfWholeCopiesWhosePartsAreLost(t *testing.T) {
 }
 
 func TestRecoveryStartsNoFinishedMigrationIfItsLeaderStops(t *testing.T) {
-	testenv.ExpectFailure(t, "the finished migration is running again")
 	h := newHarness(t, 3)
 	isMigrating := func() bool { return h.machine.State().Settings().Migrating }
 	h.restartAdoptingWorkers()

@@ -43,8 +43,6 @@ type recoveryProgress struct {
 	// refusedWitnesses has the nodes whose epoch is above this one's.
 	refusedWitnesses map[string]bool
 	isWaived         bool
-	// readmitsAdopters is the result of that method for the cycle in flight.
-	readmitsAdopters bool
 	downloads        recoveryDownloads
 }
 

@@ -132,7 +132,7 @@ func (l *leader) addWorkerOperations(step *planner.Step) {
 			step.Add(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration})
 		}
 	}
-	t.registrations, t.registrationIndexes, l.recovery.readmitsAdopters = nil, nil, l.readmitsAdopters(step)
+	t.registrations, t.registrationIndexes = nil, nil
 
 	// After a failover, the reports of repairs can fill many steps.
 	t.changed, t.urgent = slices.Insert(t.changed, 0, t.urgent...), nil
