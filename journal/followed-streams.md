@@ -50,7 +50,6 @@ FIGURES
 
 ## What remains
 
-- A stream's corrections are read one range after another, so a resumption after thousands of them takes a round trip for each.
 - A scan is shared only by equal filters. A thousand distinct ones scan each block a thousand times.
 - The simulator has no followers, and scenarios have no compaction.
 - A follower that starts after the retention waits at a deleted gap, unless it allows gaps.

@@ -29,6 +29,8 @@ const (
 	maxFollowSilence = 15 * time.Second
 	// maxCorrectionSize limits the rows of a batch that replace voided ones.
 	maxCorrectionSize = 32 << 20
+	// maxConcurrentRanges limits the scans for the corrections of one batch.
+	maxConcurrentRanges = 8
 	// maxPinDuration is how long a stream that is catching up stays with one snapshot, so that its scan can continue.
 	maxPinDuration = 10 * time.Second
 	// A stream ends after maxFollowAttempts consecutive failures of reads, so that its client tries another gateway.
@@ -60,9 +62,9 @@ type followedStream struct {
 	codingName string
 	silence    *time.Timer
 	// These are reused by each batch. encodedRows has those of segments that are not empty.
-	segments    []*segment
-	encodedRows [][]byte
-	markers     []byte
+	segments, readAhead []*segment
+	encodedRows         [][]byte
+	markers             []byte
 	// sendingSince is nil unless the stream holds rows while it writes. The hub reads it, and sets isEvicted.
 	sendingSince atomic.Pointer[time.Time]
 	isEvicted    atomic.Bool
@@ -307,7 +309,12 @@ func (s *followedStream) sendBatch() (isCurrent bool, _ error) {
 // collectSegments reads all voided keys if it can, and one segment of the others. It returns the batch's next_key.
 func (s *followedStream) collectSegments(dataset *router.Dataset, plan batchPlan) (nextKey int64, _ error) {
 	size, maxSize := 0, min(maxCorrectionSize, s.server.shares.followers.Limit/8)
-	for _, keys := range plan.reads {
+	for index, keys := range plan.reads {
+		// The scans of the next ranges run meanwhile.
+		for _, later := range plan.reads[len(s.readAhead):min(index+maxConcurrentRanges, len(plan.reads))] {
+			key := segmentKey{dataset.Fingerprint(), later}
+			s.readAhead = append(s.readAhead, s.selection.acquireSegment(s.query, s.client, key))
+		}
 		for keys.Start < keys.End {
 			// Half of max_query_duration is left for the running scan.
 			if len(s.segments) > 0 && (size >= maxSize || s.segments[len(s.segments)-1].nextKey >= s.cursor.nextKey ||
@@ -336,12 +343,13 @@ func (s *followedStream) collectSegments(dataset *router.Dataset, plan batchPlan
 }
 
 func (s *followedStream) releaseSegments() {
-	for _, held := range s.segments {
-		s.selection.releaseSegment(held)
+	for _, held := range [...]*[]*segment{&s.segments, &s.readAhead} {
+		for _, released := range *held {
+			s.selection.releaseSegment(released)
+		}
+		*held = slices.Delete(*held, 0, len(*held))
 	}
-	clear(s.segments)
-	clear(s.encodedRows)
-	s.segments, s.encodedRows = s.segments[:0], s.encodedRows[:0]
+	s.encodedRows = slices.Delete(s.encodedRows, 0, len(s.encodedRows))
 }
 
 func (s *followedStream) writeBatch(voided []keyRange) error {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
+	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/chunk/scan"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
@@ -174,6 +175,8 @@ func (s *segmentScan) scanRows(query *router.Query) error {
 	}
 	if !hasLargeChunk && chunkCount <= maxUnindexedChunkCount {
 		chunkCount = 0
+	} else {
+		runtimetuner.RequestParallelism()
 	}
 	request, _ := q.newScanRequest(dataset, keys, s.filter, chunkCount)
 	request.Write, request.ReportProgress = s.appendRows, s.startNextSegment

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -210,6 +212,44 @@ func TestFollowerFiltersWithGetAndPost(t *testing.T) {
 	}
 }
 
+func TestFollowerOfATableUsesIndexesOnlyToCatchUp(t *testing.T) {
+	t.Parallel()
+	const end = 11_000
+	cluster := newIndexedCluster(t, end/10)
+	g := launchGateway(t, cluster, cachingConfig).waitUntilCurrent()
+	stream := g.follow("table=logs&where=address:a3", "")
+	var rows []byte
+	for nextKey := int64(0); nextKey < end; {
+		batch := stream.readBatch()
+		require.Equal(t, http.StatusPartialContent, batch.Status, batch.Code)
+		rows, nextKey = append(rows, batch.rows...), batch.NextKey
+	}
+	require.Equal(t, string(formatAddressAnswer(0, end)), string(rows))
+	require.False(t, g.hasMetric("index_scans_total 0"))
+	_, scanRequestCount := countRequests(cluster)
+	block := cluster.PackIndexedTables(map[string]string{"logs.jsonl": formatLogs(end, end+10, nil)})
+	stream.requireBatch(cluster.PutObject(end, end+10, format.Zip, block), end+10, formatAddressAnswer(end, end+10))
+	_, laterCount := countRequests(cluster)
+	assert.Equal(t, scanRequestCount, laterCount)
+	cluster.PutTables(end+10, end+20, map[string]string{"blocks.jsonl": formatLogs(end+10, end+20, nil)})
+	stream.requireEnd(http.StatusNotFound, "unknown_table")
+}
+
+func TestResumptionHasManyCorrectionsInOneBatch(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	cluster.PutChunks(buildBounds(100, 1)...)
+	g := startGateway(t, cluster)
+	cursor := g.follow("", "").readBatch().Cursor
+	var voided [][2]int64
+	var rows []byte
+	for key := int64(0); key < 100; key += 2 {
+		cluster.PutChunks(key, key+1)
+		voided, rows = append(voided, [2]int64{key, key + 1}), append(rows, cluster.FormatAnswer(key, key+1)...)
+	}
+	g.waitUntilCurrent().follow("cursor="+cursor, "").requireBatch(cluster.Snapshot().Number(), 100, rows, voided...)
+}
+
 func TestCursorResumesOnAnotherGatewayWithinAndBeyondTheRetention(t *testing.T) {
 	t.Parallel()
 	cluster, formatRows := fakecluster.New(t, nil), fakecluster.FormatRows
@@ -295,33 +335,51 @@ func TestFollowedStreamEndsWithTheLeaseAndAtShutdown(t *testing.T) {
 	stream.requireEnd(http.StatusServiceUnavailable, "not_ready")
 }
 
+const wideRowSize = 64 << 10
+
+// formatWideRows gives each key of [from, to) one row of wideRowSize.
+func formatWideRows(from, to int64) (rows []byte) {
+	for key := from; key < to; key++ {
+		prefix := fmt.Sprintf(`{"key":%d,"text":"`, key)
+		rows = append(rows, prefix+strings.Repeat("x", wideRowSize-len(prefix)-len("\"}\n"))+"\"}\n"...)
+	}
+	return rows
+}
+
 func TestLargeCorrectionLowersNextKey(t *testing.T) {
 	t.Parallel()
-	const keyCount = 12 << 20 / fakecluster.RowSize
+	const largeEnd, end = 12 << 20 / wideRowSize, 1000
 	cluster := fakecluster.New(t, nil)
-	cluster.PutChunks(0, 10, keyCount, keyCount+10, keyCount+20, keyCount+30)
+	putTable := func(start, end int64, rows []byte) {
+		cluster.PutTables(start, end, map[string]string{"logs.jsonl": string(rows)})
+	}
+	for _, keys := range [][2]int64{{0, 10}, {10, largeEnd}, {largeEnd, 500}, {500, 600}, {600, end}} {
+		putTable(keys[0], keys[1], fakecluster.FormatRows(1, keys[0], keys[1]))
+	}
 	// The least memory limit allows corrections of 6 MiB.
 	g := launchGateway(t, cluster, gateway.Config{MemoryLimit: 960 << 20}).waitUntilCurrent()
-	stream := g.follow("from=0", "")
-	readRest := func(batch wireBatch) []byte {
-		for batch.NextKey < keyCount+30 {
-			next := stream.readBatch()
-			require.Empty(t, next.voided)
-			require.Less(t, len(next.rows), 3<<20)
-			batch.rows, batch.NextKey = append(batch.rows, next.rows...), next.NextKey
-		}
-		return batch.rows
+	stream := g.follow("table=logs&from=0", "")
+	for nextKey := int64(0); nextKey < end; {
+		nextKey = stream.readBatch().NextKey
 	}
-	require.True(t, bytes.Equal(cluster.FormatAnswer(0, keyCount+30), readRest(stream.readBatch())))
-	cluster.DeleteChunks(keyCount+10, keyCount+20)
+	cluster.DeleteChunks(500, 600)
 	stream.readBatch()
 	cluster.ExpireHistory()
-	cluster.PutChunks(10, keyCount)
+	corrected := formatWideRows(10, largeEnd)
+	putTable(10, largeEnd, corrected)
 	batch := stream.readBatch()
-	require.Equal(t, [][2]int64{{10, keyCount + 30}}, batch.voided)
-	require.Less(t, batch.NextKey, int64(keyCount))
-	require.True(t, bytes.Equal(cluster.FormatAnswer(10, batch.NextKey), batch.rows))
-	require.True(t, bytes.Equal(cluster.FormatAnswer(10, keyCount+30), readRest(batch)), "the stream passes the gap")
+	require.Equal(t, [][2]int64{{10, end}}, batch.voided, batch.Code)
+	require.Less(t, batch.NextKey, int64(largeEnd))
+	require.True(t, bytes.Equal(formatWideRows(10, batch.NextKey), batch.rows))
+	for batch.NextKey < end {
+		next := stream.readBatch()
+		require.Empty(t, next.voided)
+		require.Nil(t, next.GapEnd, "the stream has passed that gap before")
+		require.Less(t, len(next.rows), 3<<20)
+		batch.rows, batch.NextKey = append(batch.rows, next.rows...), next.NextKey
+	}
+	expected := slices.Concat(corrected, fakecluster.FormatRows(1, largeEnd, 500), fakecluster.FormatRows(1, 600, end))
+	require.True(t, bytes.Equal(expected, batch.rows))
 }
 
 func TestFollowersShareReadsAndScans(t *testing.T) {
@@ -353,18 +411,24 @@ func TestFollowersShareReadsAndScans(t *testing.T) {
 
 func TestStalledFollowersLoseTheirMemoryToOthers(t *testing.T) {
 	t.Parallel()
-	const keyCount, stalledCount = 20 << 20 / fakecluster.RowSize, 20
+	// One key is one batch, which exceeds a socket's buffers.
+	rows := bytes.Repeat(formatWideRows(0, 1), 8<<20/wideRowSize)
 	cluster := fakecluster.New(t, nil)
-	cluster.PutChunks(0, keyCount)
+	cluster.PutObject(0, 1, pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES, rows)
 	// The least memory limit has 36 MiB for the batches of one client.
 	g := launchGateway(t, cluster, gateway.Config{MemoryLimit: 960 << 20}).waitUntilCurrent()
-	for index := range stalledCount {
-		g.sendRaw(fmt.Sprintf("GET %sfrom=%d HTTP/1.1\r\nHost: gateway\r\n\r\n", followPath, index))
-	}
-	g.waitUntil(func() bool { return !g.hasMetric("evicted_followers_total 0") })
+	from := 0
+	g.waitUntil(func() bool {
+		// Each follower has a scan of its own. The next starts once it is stalled, or waits for memory.
+		from--
+		connection := g.sendRaw(fmt.Sprintf("GET %sallow_gaps=true&from=%d HTTP/1.1\r\nHost: g\r\n\r\n", followPath, from))
+		_, _ = connection.Read(make([]byte, 1))
+		return !g.hasMetric("evicted_followers_total 0")
+	})
+	require.Less(t, from, -2)
 	mirror := startMirror(t, clientConfig(g), followedQuery{})
-	mirror.waitForKey(keyCount)
-	require.True(t, bytes.Equal(cluster.FormatAnswer(0, keyCount), mirror.formatRows()))
+	mirror.waitForKey(1)
+	require.True(t, bytes.Equal(rows, mirror.formatRows()))
 }
 
 func TestFollowedStreamOutlastsMaxQueryDurationAndAFailedRead(t *testing.T) {

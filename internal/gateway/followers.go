@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -20,6 +21,8 @@ const (
 	maxHoldTime = 45 * time.Second
 	// staleCheckInterval is how soon the followers of a stale gateway can fail over.
 	staleCheckInterval = time.Second
+	// One processor answers minParallelFollowerCount in about 5 ms.
+	minParallelFollowerCount = 256
 )
 
 // followers are the requests that wait for a change. One goroutine for each dataset
@@ -99,6 +102,9 @@ func (f *followers) runWatch(watch *datasetWatch, name string, previous *router.
 			continue
 		}
 		if hasDatasetChanged(name, previous, newest) {
+			if f.count.Load() >= minParallelFollowerCount {
+				runtimetuner.RequestParallelism()
+			}
 			return
 		}
 		previous = newest

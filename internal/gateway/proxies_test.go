@@ -121,6 +121,11 @@ func TestDocumentedProxiesKeepThePromisesOfAGateway(t *testing.T) {
 			proxy.waitUntil(func() bool { return strings.Contains(readLog(), "/rows?to=1") })
 			assert.Regexp(t, `client=127\.0\.0\.2 .*/rows\?to=1`, readLog())
 
+			stream := proxy.follow("from=40000", "")
+			stream.readBatch()
+			stream.requireBatch(cluster.PutChunks(40000, 40001), 40001, cluster.FormatAnswer(40000, 40001))
+			stream.requireBatch(cluster.DeleteChunks(40000, 40001), 40000, nil, [2]int64{40000, 40001})
+
 			cluster.SetFaults(func(_ *fakecluster.Worker, version uint64) fakecluster.Fault {
 				return fakecluster.Fault{Status: int(version-1) * http.StatusInternalServerError}
 			})

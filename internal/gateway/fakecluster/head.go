@@ -1,43 +1,26 @@
 package fakecluster
 
 import (
+	"math"
+
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// replaceChunks publishes one change that replaces the chunks that overlap [from, to) by one chunk with rows.
-func (c *Cluster) replaceChunks(from, to int64, added snapshot.KeyRange, rows []byte, rowsChangedAt uint64) uint64 {
-	current := c.Snapshot()
-	delta := &pb.SnapshotDelta{LastVersion: current.LastVersion()}
-	for old := range current.Chunks(Dataset, from, to) {
-		delta.Chunks = append(delta.Chunks, encodeChunk(old, current.Number()+1))
-	}
-	c.contents.Store(delta.LastVersion+1, newContent(rows))
-	chunk := c.addVersion(delta, added.Start, added.End, 0)
-	chunk.RowsChangedAt, delta.Chunks = rowsChangedAt, append(delta.Chunks, chunk)
-	return c.Publish(delta)
-}
-
-// PutRows publishes the chunk [start, end) with the given JSON Lines.
-func (c *Cluster) PutRows(start, end int64, rows []byte) uint64 {
-	return c.replaceChunks(start, end, snapshot.KeyRange{Start: start, End: end}, rows, 0)
-}
-
 // Reorganize replaces all chunks that end above start by the chunk [start, end).
 func (c *Cluster) Reorganize(start, end int64) uint64 {
 	rows := FormatRows(c.Snapshot().LastVersion()+1, start, end)
-	_, datasetEnd, _ := c.Snapshot().Dataset(Dataset).Bounds()
-	return c.replaceChunks(start, datasetEnd, snapshot.KeyRange{Start: start, End: end}, rows, 0)
+	return c.Publish(c.buildReplacement(start, end, math.MaxInt64, rows))
 }
 
 // Compact merges the chunks that tile [start, end).
 func (c *Cluster) Compact(start, end int64) uint64 {
-	var rowsChangedAt uint64
+	delta := c.buildReplacement(start, end, end, c.ConcatenateChunks(c.Snapshot(), start, end))
+	merged := delta.Chunks[len(delta.Chunks)-1]
 	for chunk := range c.Snapshot().Chunks(Dataset, start, end) {
-		rowsChangedAt = max(rowsChangedAt, chunk.RowsChangedAt())
+		merged.RowsChangedAt = max(merged.RowsChangedAt, chunk.RowsChangedAt())
 	}
-	rows := c.ConcatenateChunks(c.Snapshot(), start, end)
-	return c.replaceChunks(start, end, snapshot.KeyRange{Start: start, End: end}, rows, rowsChangedAt)
+	return c.Publish(delta)
 }
 
 // ConcatenateChunks returns the bytes of the chunks of a snapshot that overlap [from, to).

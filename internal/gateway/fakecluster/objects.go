@@ -13,16 +13,22 @@ import (
 // PutObject publishes data as the chunk [start, end), and replaces the chunks that it overlaps.
 // Workers serve rows only if data is a result of FormatRows.
 func (c *Cluster) PutObject(start, end int64, chunkFormat pb.ChunkFormat, data []byte) uint64 {
+	delta := c.buildReplacement(start, end, end, data)
+	delta.Chunks[len(delta.Chunks)-1].Format = chunkFormat
+	return c.Publish(delta)
+}
+
+// buildReplacement removes the chunks that overlap [start, removedEnd). Its last chunk is [start, end), with data.
+func (c *Cluster) buildReplacement(start, end, removedEnd int64, data []byte) *pb.SnapshotDelta {
 	current := c.Snapshot()
 	delta := &pb.SnapshotDelta{LastVersion: current.LastVersion()}
-	for old := range current.Chunks(Dataset, start, end) {
+	for old := range current.Chunks(Dataset, start, removedEnd) {
 		delta.Chunks = append(delta.Chunks, encodeChunk(old, current.Number()+1))
 	}
 	c.contents.Store(delta.LastVersion+1, newContent(data))
 	added := c.addVersion(delta, start, start, 0)
-	added.End, added.Format = end, chunkFormat
-	delta.Chunks = append(delta.Chunks, added)
-	return c.Publish(delta)
+	added.End, delta.Chunks = end, append(delta.Chunks, added)
+	return delta
 }
 
 // PutTables is PutObject for a chunk in the format zip, given the contents of its files by name.
