@@ -12,8 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 // waitUntilWorkerStoresProof returns once the worker has stored the proof of a heartbeat that followed the call.
@@ -117,7 +115,7 @@ func TestSecondFillFromOneBackupRepeatsNoNumber(t *testing.T) {
 		require.Greater(t, w.getStatus().Snapshot, max(lostSnapshot, uint64(lostVersion)))
 		w.startNode(&worker)
 		w.startNode(&gateway)
-		w.waitForEpoch(nodeprotocol.GetEpoch(lostSnapshot))
+		w.waitForEpoch(1)
 		w.runConflictingCommand("chunk delete events --range 0:100 --based-on %d", lostSnapshot)
 	}
 }

@@ -40,7 +40,7 @@ func TestArchiveThatTheReleaseCollectedAboveItsFloorIsRecovered(t *testing.T) {
 	require.NoError(t, os.Remove(listArchiveObjects(t, dev, "checkpoints")[0]))
 	waitUntil(t, "a new checkpoint has replaced the log", func() bool { return !slices.Contains(listArchiveObjects(t, dev, "log"), floorSegment) })
 	w.upgradeRoles(dev, "origin", "worker", "gateway")
-	recoverWith(binaryPath, 2)
 	w.binary = ""
+	recoverWith(binaryPath, 2)
 	w.putRows(100, 2)
 }

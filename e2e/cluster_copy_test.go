@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
 )
 
@@ -131,7 +130,8 @@ func TestCopyNeitherWritesToNorCollectsFromItsSource(t *testing.T) {
 			w.requireObjectOfFirstChunk(visible)
 			assert.Contains(t, w.runFailingCommand("backup cluster.backup %s", flag), "is a backup of cluster")
 			assert.Equal(t, visible.Version, w.listChunks()[0].Version)
-			assert.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
+			w.putRows(100, 1)
+			assert.Zero(t, w.getStatus().RecoveryCount)
 		})
 	}
 }
@@ -144,7 +144,8 @@ func TestCopyRefusesItsSourcesArchiveUnderAnotherURL(t *testing.T) {
 	for _, command := range []string{"recover", "recover --as-copy"} {
 		assert.Contains(t, w.runFailingCommand("%s %s", command, flag), "is the archive of the copy's source")
 	}
-	assert.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
+	w.putRows(100, 1)
+	assert.Zero(t, w.getStatus().RecoveryCount)
 }
 
 func TestBackupOfAnUndeclaredCopyNeedsForceInItsSource(t *testing.T) {
@@ -192,5 +193,6 @@ func TestUndeclaredCopyOfAStoppedClusterKeepsItsUploads(t *testing.T) {
 		return strings.Contains(output, "kept 1 object")
 	})
 	w.requireObjectOfFirstChunk(visible)
-	assert.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
+	w.putRows(100, 1)
+	assert.Zero(t, w.getStatus().RecoveryCount)
 }

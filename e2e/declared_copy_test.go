@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 // copyRunningDisk returns a copy of the data directory of original.
@@ -150,7 +149,8 @@ func TestCopyOfAMovedOriginHoldsTheArchiveOfACopy(t *testing.T) {
 	w.runCommand("recover --as-copy %s", flag)
 	waitUntilNodeIsReady(t, schedulers[0])
 	w.requireCopyOf(sourceID, visible, flag)
-	assert.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
+	w.putRows(100, 1)
+	assert.Zero(t, w.getStatus().RecoveryCount)
 }
 
 // The copy reaches its source's origin under a new address, and the former one does not answer it.

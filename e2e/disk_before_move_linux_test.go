@@ -66,6 +66,10 @@ func TestDiskFromBeforeAMovePreventsNoRecovery(t *testing.T) {
 			}
 			w.startNode(schedulers[0])
 			w.waitUntilSchedulersRecover()
+			if test.oldDiskCount == len(schedulers) {
+				// Neither a disk nor a worker shows that the archive is current.
+				w.recoverWithoutWorkers()
+			}
 			require.Contains(t, w.runCommand("dataset list"), "acknowledged")
 		})
 	}

@@ -32,6 +32,7 @@ func TestLoneDiskFromBeforeAMoveWithoutAPointerRecovers(t *testing.T) {
 	w.startSchedulers(schedulers[2:], keepDisk)
 	w.startSchedulers(schedulers[:2], os.RemoveAll)
 	waitUntilNodeIsReady(t, *schedulers[2])
+	w.recoverWithoutWorkers()
 	w.waitUntilDatasetIsListed("acknowledged")
 }
 

@@ -283,6 +283,8 @@ type clusterStatus struct {
 	Snapshot         uint64
 	Paused           []string
 	Restoring        bool
+	RecoveryCount    int `json:"recovery_count"`
+	CommandVersion   int `json:"command_version"`
 	ChunksBelowFloor int `json:"chunks_below_floor"`
 	Schedulers       []struct {
 		SafeToRestart bool `json:"safe_to_restart"`

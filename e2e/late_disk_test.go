@@ -11,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 // waitUntilDiskRefusesSeal fails if scheduler becomes ready before its /readyz contains reason.
@@ -103,6 +101,7 @@ func (w workspace) recoverWithoutThirdScheduler() (third *node) {
 		killNode(w.t, *scheduler)
 	}
 	require.NoError(w.t, rollBackDisk(store))
+	w.removeCredentialPositions()
 	w.startSchedulers(schedulers[:2], os.RemoveAll)
 	w.waitUntilStatusNames("to continue without any")
 	w.runCommand("recover")
@@ -116,7 +115,7 @@ func TestLateDiskAloneStopsTheSchedulersUntilItsLossIsAccepted(t *testing.T) {
 	third := w.recoverWithoutThirdScheduler()
 	w.startSchedulers([]*node{third}, keepDisk)
 	waitUntilDiskRefusesSeal(t, third, "has acknowledged changes")
-	waitUntil(t, "another recovery has begun", func() bool { return nodeprotocol.GetEpoch(w.getStatus().Snapshot) >= 2 })
+	waitUntil(t, "another recovery has begun", func() bool { return w.getStatus().RecoveryCount >= 2 })
 	w.waitUntilStatusNames("nodes have seen a longer archive")
 	waitUntilDiskRefusesSeal(t, third, "has acknowledged changes")
 	assert.Contains(t, w.runCommand("recover"), "The loss is accepted")

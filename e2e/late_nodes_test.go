@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 const rollbackCause = "nodes have seen a longer archive"
 
-// publishAndKillWorkers returns the snapshot of revision 1, whose sequence the workers have stored.
+// publishAndKillWorkers returns the snapshot of revision 1, whose position the workers have stored.
 func (w workspace) publishAndKillWorkers(dev *devCluster) uint64 {
 	snapshot := w.putRows(100, 1)
 	time.Sleep(2 * time.Second) // Each node gets a heartbeat.
@@ -34,13 +32,15 @@ func (w workspace) startWorkers(dev *devCluster) {
 func (w workspace) recoverFromStore(dev *devCluster, store string) {
 	dev.killSchedulers(w.t)
 	w.replaceArchive(dev, store)
+	w.removeCredentialPositions()
 	w.startSchedulers(dev.getSchedulers(), os.RemoveAll)
 }
 
 func (w workspace) acceptRollback(lostSnapshot uint64) {
 	w.waitUntilStatusNames(rollbackCause)
 	require.Contains(w.t, w.runCommand("recover"), "The loss is accepted")
-	w.waitForEpoch(nodeprotocol.GetEpoch(lostSnapshot) + 64)
+	w.waitForEpoch(2)
+	require.Greater(w.t, w.getStatus().Snapshot, lostSnapshot)
 }
 
 // finishRecoveryWithoutNodes rolls the archive back over a recovery, while the workers are off and the gateway is paused.
@@ -54,7 +54,7 @@ func (w workspace) finishRecoveryWithoutNodes(dev *devCluster) (lostSnapshot uin
 	w.recoverFromStore(dev, outdatedStore)
 	w.waitUntilStatusNames("a majority of the workers")
 	w.runCommand("recover")
-	w.waitForEpoch(2)
+	w.waitForEpoch(1)
 	return lostSnapshot
 }
 
@@ -100,7 +100,9 @@ func TestUpgradedWorkersRevealARollbackToTheTimeOfAFill(t *testing.T) {
 	// An interrupted fill is no rollback, although the workers have the higher sequence of the lost history.
 	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
 	w.startWorkers(dev)
-	w.waitForEpoch(66)
+	w.waitUntilStatusNames("the archive names no worker")
+	require.NotContains(t, w.runCommand("recover"), "The loss is accepted")
+	w.waitForEpoch(2)
 	lostSnapshot := w.publishAndKillWorkers(dev)
 	w.recoverFromStore(dev, outdatedStore)
 	w.startWorkers(dev)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/origin/origintest"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 // listMoveOfOrigin starts a file origin in dataDirectory, and lists the move to it in the schedulers' commands.
@@ -114,7 +113,8 @@ func TestCopyWithAMovedOriginLeavesTheArchiveOfItsSource(t *testing.T) {
 			w.runCommand("backup cluster.backup")
 			scheduler := declareCopy(w, dev, w.listMoveOfOrigin(dev, w.getPath("moved")))
 			waitUntilNodeIsReady(t, scheduler)
-			assert.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
+			w.putRows(100, 1)
+			assert.Zero(t, w.getStatus().RecoveryCount)
 		})
 	}
 }

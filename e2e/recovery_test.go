@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 )
 
@@ -72,9 +73,10 @@ func (w workspace) copySchedulerDisks(schedulers []*node) {
 	w.waitUntilSchedulersRecover()
 }
 
-func (w workspace) waitForEpoch(epoch uint64) {
+// waitForEpoch returns once the history has had recoveryCount recoveries, and the last has ended.
+func (w workspace) waitForEpoch(recoveryCount uint64) {
 	w.t.Helper()
-	waitUntil(w.t, fmt.Sprint("epoch ", epoch, " has a snapshot"), func() bool {
+	waitUntil(w.t, fmt.Sprint("recovery ", recoveryCount, " has a snapshot"), func() bool {
 		// The status fails while the recovery has no leader yet.
 		output, _, err := w.tryCommand("status --json")
 		if err != nil {
@@ -82,7 +84,10 @@ func (w workspace) waitForEpoch(epoch uint64) {
 		}
 		var status clusterStatus
 		require.NoError(w.t, json.Unmarshal([]byte(output), &status))
-		return !status.Restoring && nodeprotocol.GetEpoch(status.Snapshot) >= epoch
+		if status.CommandVersion < catalog.MaxCommandVersion {
+			return !status.Restoring && nodeprotocol.GetEpoch(status.Snapshot) >= recoveryCount
+		}
+		return !status.Restoring && uint64(status.RecoveryCount) >= recoveryCount
 	})
 }
 
@@ -135,7 +140,7 @@ func TestRecoveryLosesNothingThatWasAcknowledged(t *testing.T) {
 			cancelled := runJSONCommand[changeStatus](w, put, 3, cancelledBase)
 			w.runCommand("change cancel %d", cancelled.ID)
 			lastBase, lastSnapshot, visible, downloadedBytes := w.getBase(), w.getStatus().Snapshot, w.listChunks()[0], sumDownloadedBytes(t, dev)
-			require.Zero(t, nodeprotocol.GetEpoch(lastSnapshot), "a restart with marks needs no recovery")
+			require.Zero(t, w.getStatus().RecoveryCount, "a restart with marks needs no recovery")
 
 			injectFault(w, dev.getSchedulers())
 			assert.Contains(t, w.runFailingCommand("dataset list --config %s", revokedConfig), "revoked")
@@ -171,17 +176,19 @@ func TestRecoveriesThatShareNoNodeRepeatNoNumber(t *testing.T) {
 	dev := w.startWithRows(1, 1, "heartbeat_interval=1s,repair_delay=4s")
 	worker, gateway := dev.getNode("worker-1"), dev.getNode("gateway-1")
 	for epoch := uint64(1); epoch <= 2; epoch++ {
-		last, lastVersion := w.listChanges("events")[0], w.listChunks()[0].Version
+		last, lastVersion, lastSnapshot := w.listChanges("events")[0], w.listChunks()[0].Version, w.getStatus().Snapshot
 		for _, forgetful := range []node{worker, gateway} {
 			killNode(t, forgetful)
 			require.NoError(t, os.RemoveAll(forgetful.DataDirectory))
 		}
 		w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
-		assert.Equal(t, epoch, nodeprotocol.GetEpoch(w.getStatus().Snapshot), "before any node has reported")
+		assert.EqualValues(t, epoch, w.getStatus().RecoveryCount, "before any node has reported")
+		assert.Greater(t, w.getStatus().Snapshot, lastSnapshot)
 		w.startNode(&worker)
 		w.startNode(&gateway)
 		w.waitForEpoch(epoch)
-		assert.Equal(t, epoch, nodeprotocol.GetEpoch(w.putRows(100, int(epoch))))
+		w.putRows(100, int(epoch))
+		assert.EqualValues(t, epoch, w.getStatus().RecoveryCount)
 		assert.Greater(t, w.listChanges("events")[0].ID, last.ID)
 		assert.Greater(t, w.listChunks()[0].Version, lastVersion)
 	}
@@ -214,7 +221,8 @@ func TestSchedulersAtUnknownAddressesNeedAnAdministratorAndFenceTheFormerOnes(t 
 	w.runCommand("node revoke former")
 	successors, addresses := w.startSchedulersElsewhere(dev, func(node) string { return t.TempDir() })
 	waitUntilNotReady(t, successors[0], "run 'chunksched recover'")
-	require.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)), "the copy has fenced the original")
+	w.putRows(100, 1)
+	require.Zero(t, w.getStatus().RecoveryCount, "the copy has fenced the original")
 	version := w.listChunks()[0].Version
 
 	flag := w.redirectClient(w.getPath("cluster", "client.yaml"), addresses)
@@ -231,7 +239,7 @@ func TestSchedulersAtUnknownAddressesNeedAnAdministratorAndFenceTheFormerOnes(t 
 	waitUntilNodeIsReady(t, successors[0])
 	signalSchedulers(syscall.SIGCONT)
 	waitUntilNotReady(t, dev.getNode("scheduler-1"), "run 'chunksched recover'")
-	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(runJSONCommand[clusterStatus](w, "status %s", flag).Snapshot))
+	assert.EqualValues(t, 1, runJSONCommand[clusterStatus](w, "status %s", flag).RecoveryCount)
 	requireRevision(t, dev.getNode("gateway-1"), 1)
 	// The successors have no worker, and list nothing before they have heard one or this waiver.
 	w.runCommand("recover %s", flag)
@@ -270,7 +278,8 @@ func TestUnusableArchiveIsRefusedAndChangesNothing(t *testing.T) {
 			require.NoError(t, os.Rename(w.getPath("intact"), directory))
 			w.startNode(&origin)
 			w.waitForEpoch(1)
-			assert.EqualValues(t, 1, nodeprotocol.GetEpoch(w.putRows(100, 1)))
+			w.putRows(100, 1)
+			assert.EqualValues(t, 1, w.getStatus().RecoveryCount)
 			stopReaders()
 		})
 	}
@@ -312,22 +321,31 @@ func (w workspace) startRewindableCluster() (dev *devCluster, rewindMachines fun
 	}
 	killNode(t, dev.getNode("scheduler-3"))
 	restartMachines(copyDisk)
-	require.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
+	w.putRows(100, 1)
+	require.Zero(t, w.getStatus().RecoveryCount)
 	return dev, func() { restartMachines(rollBackDisk) }
 }
 
-// removeArchiveProof keeps a worker's sequence. The proof comes with a later heartbeat, which may precede the kill, and makes a witness.
-func removeArchiveProof(directory string) error {
+// removeCredentialPositions leaves the schedulers with a copy of their credentials from before their first start.
+func (w workspace) removeCredentialPositions() {
+	paths, _ := filepath.Glob(w.getPath("cluster", "pki", "scheduler-*", "position"))
+	for _, path := range paths {
+		require.NoError(w.t, os.Remove(path))
+	}
+}
+
+// removePosition undoes the write of a node's position, which may precede the kill, and makes a witness.
+func removePosition(directory string) error {
 	path := filepath.Join(directory, "worker.json")
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil // It is a gateway.
+		return os.RemoveAll(filepath.Join(directory, "position")) // It is a gateway.
 	}
 	var state map[string]json.RawMessage
 	if err := errors.Join(err, json.Unmarshal(encoded, &state)); err != nil {
 		return err
 	}
-	delete(state, "archive_proof")
+	delete(state, "position")
 	delete(state, "crc32c")
 	encoded, err = chunkstore.EncodeJSON(state)
 	return errors.Join(err, os.WriteFile(path, encoded, 0o600))
@@ -336,8 +354,10 @@ func removeArchiveProof(directory string) error {
 func TestRewindWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
 	t.Parallel()
 	for name, changeDisk := range map[string]func(directory string) error{
-		"workers lose their state file":          func(directory string) error { return os.RemoveAll(filepath.Join(directory, "worker.json")) },
-		"workers stop directly after the change": removeArchiveProof,
+		"workers lose their state file": func(directory string) error {
+			return errors.Join(os.RemoveAll(filepath.Join(directory, "worker.json")), removePosition(directory))
+		},
+		"workers stop directly after the change": removePosition,
 	} {
 		for suffix, lostMarks := range map[string]string{", and restart": "none", ", and reboot": "*.witness"} {
 			t.Run(name+suffix, func(t *testing.T) {
@@ -367,7 +387,7 @@ func TestRewoundLeaderAnswersNoEarlierSnapshot(t *testing.T) {
 	w := newWorkspace(t)
 	dev, rewindMachines := w.startRewindableCluster()
 	visibleNumber := w.getStatus().Snapshot
-	w.rewindWithoutArchive(dev, rewindMachines, removeArchiveProof)
+	w.rewindWithoutArchive(dev, rewindMachines, removePosition)
 	w.getStatus()
 	if output, _, err := w.tryCommand("snapshot"); err == nil {
 		number, err := strconv.ParseUint(strings.TrimSpace(output), 10, 64)
@@ -405,11 +425,10 @@ func TestNodesRevealAnArchiveThatWasRolledBack(t *testing.T) {
 	waitUntil(t, "status names the cause", func() bool { return strings.Contains(w.runCommand("status"), "nodes have seen a longer archive") })
 	time.Sleep(retentionMargin)
 	requireRevision(t, gateway, 1)
-	// The first recovery has reused the lost epoch, so a second one follows.
 	waitUntil(t, "the loss is accepted", func() bool {
 		w.runCommand("recover")
 		_, snapshot, err := fetchRows(gateway, 100)
-		return assert.NoError(t, err) && nodeprotocol.GetEpoch(snapshot) > nodeprotocol.GetEpoch(lostSnapshot)
+		return assert.NoError(t, err) && snapshot > lostSnapshot
 	})
 	requireRevision(t, gateway, 0)
 }
@@ -440,14 +459,15 @@ func TestBackupThatFillsAClusterRepeatsNoEpochOfStoppedNodes(t *testing.T) {
 				w.rebootSchedulers(dev.getSchedulers(), keepDisk)
 				w.waitForEpoch(epoch + 1)
 			}
-			w.putRows(100, 1)
+			lostSnapshot := w.putRows(100, 1)
 			killNode(t, worker)
 			killNode(t, gateway)
 			w.loseSchedulerDisksAndArchive(dev)
 			w.runCommand("restore cluster.backup")
 			w.startNode(&worker)
 			w.startNode(&gateway)
-			w.waitForEpoch(lostEpoch + 1)
+			w.waitForEpoch(1)
+			require.Greater(t, w.getStatus().Snapshot, lostSnapshot)
 			w.putRows(100, 2)
 			waitUntilNodeIsReady(t, gateway)
 			requireRevision(t, gateway, 2)

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 func TestNumbersOfAReusedEpochCountAsLost(t *testing.T) {
@@ -29,14 +27,11 @@ func TestNumbersOfAReusedEpochCountAsLost(t *testing.T) {
 			killNode(t, dev.getNode("gateway-1"))
 			dev.killSchedulers(t)
 			w.replaceArchive(dev, outdatedStore)
-			for _, scheduler := range dev.getSchedulers() {
-				require.NoError(t, os.RemoveAll(w.getPath("cluster", "pki", scheduler.Name, "last-epoch")))
-			}
+			w.removeCredentialPositions()
 			w.startSchedulers(dev.getSchedulers(), os.RemoveAll)
 			w.waitUntilStatusNames("a majority of the workers")
 			w.runCommand("recover")
 			w.waitForEpoch(1)
-			require.Equal(t, nodeprotocol.GetEpoch(lostSnapshot), nodeprotocol.GetEpoch(w.getStatus().Snapshot))
 			require.Greater(t, w.getStatus().Snapshot, lostSnapshot)
 
 			assert.Contains(t, w.runFailingCommand("backup cluster.backup"), "--force")

@@ -12,9 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 // startDiskOfReusedEpoch rolls the archive back over lostRecoveryCount recoveries, begins epoch 1 again,
@@ -56,12 +53,10 @@ func (w workspace) recoverWithoutWorkers() {
 	w.waitForEpoch(1)
 }
 
-// recoverOnNewMachines rolls store back, and starts schedulers with empty disks and without the file last-epoch.
+// recoverOnNewMachines rolls store back, and starts schedulers with empty disks and without the file position.
 func (w workspace) recoverOnNewMachines(schedulers []*node, store string) {
 	require.NoError(w.t, rollBackDisk(store))
-	for _, scheduler := range schedulers {
-		require.NoError(w.t, os.RemoveAll(w.getPath("cluster", "pki", scheduler.Name, "last-epoch")))
-	}
+	w.removeCredentialPositions()
 	w.startSchedulers(schedulers, os.RemoveAll)
 	w.recoverWithoutWorkers()
 }
@@ -119,11 +114,11 @@ func TestDiskOfAReusedEpochIsKeptUntilItsLossIsAccepted(t *testing.T) {
 }
 
 // startDiskOfUnfinishedRecovery interrupts a recovery that follows changeCatalog, and rolls the archive back to before both.
-// It starts the third scheduler once the others have ended a recovery of the same epoch.
-func (w workspace) startDiskOfUnfinishedRecovery(changeCatalog func()) {
+// It starts the third scheduler once the others have ended another recovery.
+func (w workspace) startDiskOfUnfinishedRecovery(changeCatalog func()) (third *node) {
 	schedulers := w.reuseEpochOfUnfinishedRecovery(changeCatalog)
 	w.startSchedulers(schedulers[2:], keepDisk)
-	w.waitUntilStatusNames("keep the data directory of " + schedulers[2].Name)
+	return schedulers[2]
 }
 
 // reuseEpochOfUnfinishedRecovery leaves the third scheduler stopped.
@@ -153,10 +148,9 @@ func (w workspace) reuseEpochOfUnfinishedRecovery(changeCatalog func()) []*node 
 
 func TestDiskOfAnAbandonedRecoveryRevealsNoRollback(t *testing.T) {
 	w := newWorkspace(t)
-	w.startDiskOfUnfinishedRecovery(nil)
-	time.Sleep(5 * time.Second) // This covers the comparison of the disk, and several polls.
+	waitUntilNodeIsReady(t, *w.startDiskOfUnfinishedRecovery(nil))
 	w.runCommand("dataset create later")
-	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(w.getStatus().Snapshot))
+	assert.EqualValues(t, 1, w.getStatus().RecoveryCount)
 }
 
 func TestDiskOfAnUnfinishedRecoveryRevealsARollback(t *testing.T) {
@@ -195,15 +189,22 @@ func TestDiskKeepsTheCallsThatItsUnfinishedRecoveryHasAcknowledged(t *testing.T)
 	dev.killSchedulers(t)
 
 	require.NoError(t, rollBackDisk(store))
-	w.startNode(&holder)
+	// The disk is the only witness.
+	w.removeCredentialPositions()
+	for _, witness := range dev.getNodes("worker", "gateway") {
+		if witness.Name != holder.Name {
+			killNode(t, *witness)
+		}
+		require.NoError(t, removePosition(witness.DataDirectory))
+		w.startNode(witness)
+	}
 	w.startSchedulers(schedulers[:2], os.RemoveAll)
-	w.waitForEpoch(2)
+	w.waitForEpoch(1)
 	w.startSchedulers(schedulers[2:], keepDisk)
 	waitUntilDiskRefusesSeal(t, schedulers[2], "has acknowledged changes")
 }
 
 func TestDiskOfAnAbandonedRecoveryJoinsALaterEpoch(t *testing.T) {
-	testenv.ExpectFailure(t, "the disk refuses the seal")
 	w := newWorkspace(t)
 	schedulers := w.reuseEpochOfUnfinishedRecovery(nil)
 	w.rebootSchedulers(schedulers[:2], keepDisk)
@@ -215,7 +216,7 @@ func TestDiskOfAnAbandonedRecoveryJoinsALaterEpoch(t *testing.T) {
 		return status == http.StatusOK
 	})
 	w.runCommand("dataset create later")
-	assert.EqualValues(t, 2, nodeprotocol.GetEpoch(w.getStatus().Snapshot))
+	assert.EqualValues(t, 2, w.getStatus().RecoveryCount)
 }
 
 func TestDiskOfAnUnfinishedRecoveryRevealsARollbackInALaterEpoch(t *testing.T) {

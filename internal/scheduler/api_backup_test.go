@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -90,7 +89,7 @@ func TestLargeRestoreThroughAFollowerIsOneChange(t *testing.T) {
 
 	f.stopMembers()
 	f.startMembers(f.members...)
-	assert.Zero(t, nodeprotocol.GetEpoch(f.getStatus().Snapshot))
+	assert.Zero(t, f.getStatus().RecoveryCount)
 	restored, err := f.follower.admin.GetChange(t.Context(), &pb.GetChangeRequest{Id: pending.Id + 1})
 	require.NoError(t, err)
 	assert.EqualValues(t, chunkCount, restored.Change.AddedCount)

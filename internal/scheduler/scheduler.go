@@ -97,7 +97,7 @@ func serveHistory(ctx context.Context, listener net.Listener, config Config) err
 	s.process.Go(func() { s.driver.RunTimers(ctx) })
 	s.process.Go(func() { s.recovery.StoreArchiveReference(ctx) })
 	s.process.Go(func() { s.recovery.StoreFormerClusterID(ctx) })
-	s.process.Go(func() { s.recovery.StoreLastEpoch(ctx) })
+	s.process.Go(func() { s.recovery.StorePosition(ctx) })
 	s.process.Go(func() { s.reports.WatchLeader(ctx) })
 	s.process.Go(func() { s.driver.WriteLogRecords(ctx) })
 	s.process.Go(func() { s.origins.SynchronizeClocks(ctx) })

@@ -37,9 +37,7 @@ type storedState struct {
 	Leaving        bool     `json:"leaving"`
 	RevokedNodes   []string `json:"revoked_nodes"`
 	SchedulerNames []string `json:"scheduler_names,omitempty"`
-	// ArchivedSequence keeps this worker from supporting a leader whose machines were rewound.
-	ArchivedSequence uint64 `json:"archived_sequence,omitempty"`
-	// ArchiveProof shows a scheduler that it has lost commits.
+	// ArchiveProof authenticates RevokedNodes.
 	ArchiveProof *pb.ArchiveProof `json:"archive_proof,omitempty"`
 	// Route names the relays through which other nodes dial this worker.
 	Route *pb.WorkerRoute `json:"route,omitempty"`
@@ -111,7 +109,7 @@ func (f *stateFile) updateState(change func(state *storedState)) error {
 		previous := f.written
 		f.written = nil
 		err = f.store.TrackOperation(func() error {
-			// Every worker stores each archived sequence, and a replacement costs two commits of the file system's journal.
+			// Every worker stores each position, and a replacement costs two commits of the file system's journal.
 			if fsync.TryOverwrite(f.path, previous, data) {
 				return nil
 			}
@@ -153,7 +151,7 @@ func (w *worker) saveStateChanges() {
 		position := *w.position.Load()
 		err := w.state.updateState(func(state *storedState) {
 			state.Position = position
-			state.ArchivedSequence, state.ArchiveProof, state.Route = w.archivedSequence.Load(), w.archiveProof.Load(), w.route.Load()
+			state.ArchiveProof, state.Route = w.archiveProof.Load(), w.route.Load()
 			state.RetainedTunnels, state.QueryDurations = w.tunnels.ListRetained(), w.queryDuration.exportState(time.Now())
 			state.RevokedNodes, state.SchedulerNames = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames()
 		})

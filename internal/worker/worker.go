@@ -51,13 +51,12 @@ type worker struct {
 	// route is the last one that tunnels was given, and may be nil.
 	route atomic.Pointer[pb.WorkerRoute]
 	// settings lets a query read the core's settings without mutex.
-	settings         atomic.Pointer[settings.Settings]
-	queryDuration    queryDurationLimit
-	metrics          metrics
-	revokedNodes     atomic.Pointer[[]string]
-	archivedSequence atomic.Uint64
-	archiveProof     atomic.Pointer[pb.ArchiveProof]
-	position         atomic.Pointer[[]byte]
+	settings      atomic.Pointer[settings.Settings]
+	queryDuration queryDurationLimit
+	metrics       metrics
+	revokedNodes  atomic.Pointer[[]string]
+	archiveProof  atomic.Pointer[pb.ArchiveProof]
+	position      atomic.Pointer[[]byte]
 	// saveRequests wakes saveStateChanges.
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.
@@ -123,7 +122,6 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	}
 	state := w.state.getState()
 	w.revokedNodes.Store(&state.RevokedNodes)
-	w.archivedSequence.Store(state.ArchivedSequence)
 	w.archiveProof.Store(state.ArchiveProof)
 	w.position.Store(&state.Position)
 	w.queryDuration.importState(state.QueryDurations, time.Now())
@@ -165,7 +163,7 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 	config := workercore.Config{
 		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits), ConnectionWindow: connectionWindow,
 		ClusterID: w.store.ClusterID(), Number: max(state.Number, state.Epoch<<nodeprotocol.EpochShift), RevokedNodes: state.RevokedNodes, Leaving: state.Leaving,
-		ArchivedSequence: state.ArchivedSequence, ArchiveProof: state.ArchiveProof, Position: state.Position,
+		ArchiveProof: state.ArchiveProof, Position: state.Position,
 	}
 	for _, held := range w.store.ListCopies() {
 		described := w.describeCopy(held)
@@ -268,11 +266,9 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 			return
 		}
 		w.core.Receive(update, now)
-		sequence, proof := w.core.GetArchivedSequence(), w.core.GetArchiveProof()
-		if formerProof := w.archiveProof.Swap(proof); w.archivedSequence.Swap(sequence) != sequence || !bytes.Equal(formerProof.GetMac(), proof.GetMac()) {
-			w.requestSave()
-		}
-		if position := w.core.GetPosition(); !bytes.Equal(*w.position.Swap(&position), position) {
+		proof, position := w.core.GetArchiveProof(), w.core.GetPosition()
+		formerProof, formerPosition := w.archiveProof.Swap(proof), *w.position.Swap(&position)
+		if !bytes.Equal(formerProof.GetMac(), proof.GetMac()) || !bytes.Equal(formerPosition, position) {
 			w.requestSave()
 		}
 		if update.GetHeartbeat() == nil {

@@ -2,9 +2,10 @@ package sim
 
 import (
 	"bytes"
+	"sort"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -39,7 +40,7 @@ type changeTracker struct {
 	changesByKey map[string]*trackedChange
 	// unresolved holds the change that adds each object that is not yet resolved.
 	unresolved map[uint64]*trackedChange
-	// versions is indexed by the epoch of a version ID, and then by its low bits.
+	// versions is indexed by the epoch of a version ID, and then by its offset from firstIDs. Epochs without one are omitted.
 	versions [][]submittedVersion
 	// parts holds the versions that the cluster has split from those.
 	parts map[uint64]submittedVersion
@@ -68,9 +69,14 @@ func (t *changeTracker) isResolved(change *scenario.Change) bool {
 	return t.unresolved[change.Add[0].Object] == nil
 }
 
+// findEpoch returns the index of the last of firstIDs up to id, or -1.
+func (t *changeTracker) findEpoch(id uint64) int {
+	return sort.Search(len(t.firstIDs), func(index int) bool { return t.firstIDs[index] > id }) - 1
+}
+
 // getVersion returns the zero value for an ID that no submission was given.
 func (t *changeTracker) getVersion(id uint64) submittedVersion {
-	if epoch := int(nodeprotocol.GetEpoch(id)); epoch < len(t.versions) && id-t.firstIDs[epoch] < uint64(len(t.versions[epoch])) {
+	if epoch := t.findEpoch(id); epoch >= 0 && id-t.firstIDs[epoch] < uint64(len(t.versions[epoch])) {
 		if version := t.versions[epoch][id-t.firstIDs[epoch]]; version.content != 0 {
 			return version
 		}
@@ -83,10 +89,12 @@ func extendSlice[T any](items []T, length int) []T {
 }
 
 func (t *changeTracker) addVersions(firstID uint64, chunks []scenario.Chunk) {
-	epoch := int(nodeprotocol.GetEpoch(firstID))
-	t.versions, t.firstIDs = extendSlice(t.versions, epoch+1), extendSlice(t.firstIDs, epoch+1)
-	if len(t.versions[epoch]) == 0 && epoch > 0 {
-		t.firstIDs[epoch] = firstID
+	if len(t.firstIDs) == 0 {
+		t.versions, t.firstIDs = [][]submittedVersion{nil}, []uint64{0}
+	}
+	epoch := t.findEpoch(firstID)
+	if firstID-t.firstIDs[epoch] >= generation.SealIDGap {
+		t.versions, t.firstIDs, epoch = append(t.versions, nil), append(t.firstIDs, firstID), len(t.firstIDs)
 	}
 	first := int(firstID - t.firstIDs[epoch])
 	t.versions[epoch] = extendSlice(t.versions[epoch], first+len(chunks))

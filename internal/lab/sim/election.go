@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -185,6 +186,8 @@ func (l *replicatedLog) startScheduler(host *schedulerHost) {
 	p.core = p
 	p.scheduler = schedulercore.New(schedulercore.Config{
 		Session: max(1, s.random.Uint64()), ClusterID: clusterID, InitialSettings: s.settings, NewPlanner: s.options.NewPlanner,
+		// No simulated fault loses a commit without a recovery, or an archived record.
+		OnLostCommits: func() { s.abort(errors.New("a leader has reported lost commits, although its log has all")) },
 	}, p.machine, p, p.readClock())
 	if host.isDiskEmpty && l.shared == nil {
 		p.replica, p.appliedCount = l.restoreReplica(l.committedCount), l.committedCount

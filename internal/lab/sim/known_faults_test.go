@@ -13,7 +13,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/lab/report"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -362,11 +361,12 @@ events:
 	formerNumber := c.getState().Number()
 	c.requestRecovery(recoveryFromArchive)
 	require.NoError(t, c.runUntil(func() bool { return c.getState().IsRestoring() }))
+	require.Greater(t, c.getState().Catalog().EpochStart(), formerNumber)
 	dropCount := c.countOperations(placement.OpDrop)
 	require.NoError(t, c.runFor(retention))
 	assert.Zero(t, *dropCount)
 	for _, gateway := range c.gateways {
-		assert.Greater(t, nodeprotocol.GetEpoch(gateway.servedNumber), nodeprotocol.GetEpoch(formerNumber))
+		assert.GreaterOrEqual(t, gateway.servedNumber, c.getState().Catalog().EpochStart())
 	}
 	require.NoError(t, c.finish())
 	assert.Positive(t, *dropCount)

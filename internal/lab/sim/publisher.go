@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -281,9 +280,6 @@ func (p *publisher) finishCall(call *apiCall, outcomes map[*trackedChange]catalo
 		switch {
 		case isRefusal && refusal.Code == catalog.Stale:
 			stale = append(stale, change)
-		case isRefusal && !change.isAcknowledged && isRecoveryNumber(refusal.Conflict.GetSnapshot()):
-			// A recovery stamps a change anew if the archive has only its decision, so the job starts again.
-			stale, change.base = append(stale, change), 0
 		default:
 			p.acknowledgeChange(change, outcomes[change])
 		}
@@ -295,8 +291,4 @@ func (p *publisher) finishCall(call *apiCall, outcomes map[*trackedChange]catalo
 		p.appendCallCount--
 	}
 	p.submitQueued()
-}
-
-func isRecoveryNumber(number uint64) bool {
-	return number > 0 && nodeprotocol.GetEpoch(number-1) < nodeprotocol.GetEpoch(number)
 }

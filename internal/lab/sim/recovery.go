@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -41,7 +41,10 @@ func (l *replicatedLog) commitRecovery() {
 	if l.nextRecovery == recoveryFromArchive {
 		recovered = placement.NewFromCatalog(l.archived)
 	}
-	l.s.abort(recovered.BeginRecovery(l.archived.Epoch()+1, 0))
+	l.s.abort(recovered.Recover(placement.Recovery{
+		SealID: l.s.random.Uint64() | 1, Now: recovered.Catalog().Anchor().Time.Add(l.s.now),
+		ArchivedSequence: l.archived.Sequence(), IsFromDisk: l.nextRecovery == recoveryFromNewestDisk,
+	}))
 	l.nextRecovery, l.archived, l.s.archivedSequence = noRecovery, nil, recovered.Catalog().Sequence()
 	l.storeRecords(recovered, nil)
 	for _, host := range l.hosts {
@@ -67,7 +70,7 @@ func (p *schedulerProcess) applyEntry(entry *logEntry) *schedulercore.Commit {
 // the retention of every copy starts now at the earliest.
 func (c *checker) observeRecovery(recovered replica) {
 	previous := c.newest
-	if number := recovered.state.Number(); nodeprotocol.GetEpoch(number) <= nodeprotocol.GetEpoch(previous.Number()) {
+	if number := recovered.state.Number(); generation.GetGeneration(number) <= generation.GetGeneration(previous.Number()) {
 		c.addViolation("P2", "a recovery took number %d after number %d", number, previous.Number())
 	}
 	c.addPublication(receiveSnapshot(recovered.machine.NewFullSnapshot()))

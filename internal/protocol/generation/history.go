@@ -106,7 +106,7 @@ func (h *History) IsSkipped(number uint64) bool {
 	})
 }
 
-// GetPosition returns the position of a record whose hash is retained. A node may store it only if that record is
+// GetPosition returns the position of a record. Its Hash is zero unless that is retained. A node may store it only if that record is
 // archived. The position of an unarchived record is for the committee's votes, and proves no loss.
 func (h *History) GetPosition(sequence, number uint64) Position {
 	seal := h.findSeal(sequence)
@@ -135,7 +135,7 @@ func (h *History) findHash(sequence uint64) (hash uint64, isRetained bool) {
 func (h *History) containsRecord(position Position) bool {
 	hash, isRetained := h.findHash(position.Sequence)
 	return position.Sequence <= h.Sequence && h.findSeal(position.Sequence).ID == position.SealID &&
-		(!isRetained || hash == position.Hash)
+		(!isRetained || position.Hash == 0 || hash == position.Hash)
 }
 
 func (h *History) isSuperseded(position Position) bool {

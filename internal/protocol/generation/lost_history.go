@@ -24,13 +24,18 @@ func (h *History) CoversPosition(position Position, number uint64) bool {
 	return h.isSuperseded(position) || h.containsRecord(position) && position.Number <= number
 }
 
+// CoversRecord reports whether the history has the record of position, or has accepted its loss.
+func (h *History) CoversRecord(position Position) bool {
+	return h.isSuperseded(position) || h.containsRecord(position)
+}
+
 // Resolve is the rule for lost history. A follower can apply a commit before its leader, so the
 // caller must have committed a barrier since it got position, and have read archived after that.
 func (h *History) Resolve(position Position, number uint64, archived *History) Action {
 	switch {
 	case h.CoversPosition(position, number):
 		return Continue
-	case archived.isSuperseded(position) || archived.containsRecord(position):
+	case archived.CoversRecord(position):
 		return Recover
 	}
 	return AwaitAdministrator

@@ -98,3 +98,17 @@ func (a Anchor) ComputeGenerationAfterLoss(highestNumber uint64, now time.Time) 
 	}
 	return next, nil
 }
+
+// ComputeSealGeneration returns the generation of a seal that accepts no loss. The archive may have been rolled back
+// unnoticed, so the seal skips every generation that a history with a correct clock has reserved before now.
+// followsLoss means that an earlier seal was at ComputeGenerationAfterLoss, which is ahead of that clock.
+// No seal skips beyond half of the generations, so a wrong clock cannot exhaust them.
+func (a Anchor) ComputeSealGeneration(highestNumber uint64, followsLoss bool, now time.Time) uint64 {
+	if !followsLoss {
+		now = now.Add(-maxClockDifference)
+	}
+	if next, err := a.ComputeGenerationAfterLoss(highestNumber, now); err == nil && next <= MaxGeneration/2 {
+		return next
+	}
+	return GetGeneration(highestNumber) + 1
+}

@@ -60,6 +60,10 @@ const LastingIdleTimeout = 30 * time.Minute
 // that is short of memory may abort it.
 const MinPreemptedStall = 2 * time.Second
 
+// ExpiredLeaseField marks the reads of a gateway of v0.3.0 whose snapshot is older than grace_window. That release has
+// no lease, and would serve replaced rows after the schedulers have refused it. It reports 410 as stale_snapshot.
+const ExpiredLeaseField = "Chunksched-Refuse-Replaced"
+
 // CopyReadField marks a scheduler's read that is no audit. The worker limits it like an upload to another worker.
 const CopyReadField = "Chunksched-Copy-Read"
 

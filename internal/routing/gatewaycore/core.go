@@ -15,7 +15,6 @@
 package gatewaycore
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -113,8 +112,6 @@ type Core struct {
 	offer     offer
 	freshness freshness
 
-	// archivedSequence is that of pb.GatewayReport.
-	archivedSequence uint64
 	// position is that of pb.Hello.
 	position []byte
 	// epochStart is the first number of the epoch of current, and announcedEpochStart that of the last Welcome.
@@ -190,7 +187,7 @@ func (c *Core) StreamOpened(now time.Duration) {
 		// The last scheduler may not yet have applied a restore into empty schedulers, which changes the cluster's ID.
 		empty := snapshot.Empty()
 		c.clusterID, c.current, c.head, c.freshness.pending = c.storedClusterID, empty, empty, false
-		c.archivedSequence, c.epochStart = 0, 0
+		c.epochStart = 0
 	}
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
@@ -292,7 +289,7 @@ func (c *Core) changeCluster(clusterID string) {
 	empty := snapshot.Empty()
 	c.clusterID, c.storedClusterID, c.current, c.head = clusterID, clusterID, empty, empty
 	c.freshness.started, c.freshness.pending, c.freshness.newestAt = false, false, unknownTime
-	c.archivedSequence, c.epochStart, c.lostNumbers = 0, 0, nil
+	c.epochStart, c.lostNumbers = 0, nil
 	c.selector.SetSnapshot(empty)
 }
 
@@ -353,10 +350,6 @@ func (c *Core) acceptSnapshot(next *snapshot.Snapshot, now time.Duration) {
 		c.epochStart = c.announcedEpochStart
 		c.selector.absentWorkers.beginEpoch(now + next.Settings().Retention())
 	}
-	if isNewEpoch && c.lostNumbers != nil {
-		// The sequence may be that of a lost history, and must not pass for one of this epoch.
-		c.archivedSequence = 0
-	}
 	if isNewEpoch && previous.VersionCount() > 0 {
 		c.selector.recordFormerHolders(previous, next, now)
 	}
@@ -374,7 +367,6 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 		return err
 	}
 	c.contactAt = now
-	c.archivedSequence = cmp.Or(heartbeat.GetArchivedSequence(), c.archivedSequence)
 	isAcknowledged := c.freshness.recordAcknowledgement(heartbeat.GetAcknowledgedSequence(), heartbeat.GetNumber(), c.current.Number())
 	if isAcknowledged {
 		c.acknowledgedAt, c.renewedAt, c.contactBackoff = now, now, 0

@@ -78,7 +78,6 @@ func (c *Core) sendReport(now time.Duration) {
 	report := &pb.GatewayReport{
 		Sequence:         c.freshness.recordReport(now, c.settings.GraceWindow),
 		Applied:          c.current.Number(),
-		ArchivedSequence: c.archivedSequence,
 		BarrierRequested: c.isBarrierRequested || c.selector.historyReads.isReleased,
 		TransferNumber:   c.offer.getTransferNumber(),
 		OldestReadable:   oldestReadable,

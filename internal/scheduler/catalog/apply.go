@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -228,8 +229,13 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		return c.applyBeginEpoch(effect.BeginEpoch)
 	case *pb.CatalogEffect_EndRecovery:
 		c.recoveredSequence = 0
+		c.confirmRecovery()
+	case *pb.CatalogEffect_ConfirmRecovery:
+		c.confirmRecovery()
+	case *pb.CatalogEffect_RecordLostPosition:
+		c.RecordLostPosition(generation.ParsePosition(effect.RecordLostPosition))
 	case *pb.CatalogEffect_RecordRollback:
-		c.RecordRollback(effect.RecordRollback)
+		c.rolledBackNumber = effect.RecordRollback
 	case *pb.CatalogEffect_RecordNodeReport:
 		c.hasNodeReported = true
 	case *pb.CatalogEffect_SetExtendedLeaseNames:

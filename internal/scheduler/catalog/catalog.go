@@ -35,6 +35,8 @@ type Catalog struct {
 	// These are described in pb.CatalogHeader, and are constant while the catalog is in use.
 	epochEnds        []*pb.EpochEnd
 	rolledBackNumber uint64
+	// recovery may be nil, and is replaced instead of modified.
+	recovery *pb.RecoveryState
 
 	// These are described in pb.CatalogHistory; see generations.go.
 	lineage           generation.History

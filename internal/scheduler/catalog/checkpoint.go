@@ -101,6 +101,7 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 			History: c.encodeLineage(), CommitAges: c.commitAges, ServedBatches: c.servedBatches,
 			Settings: c.settings.ToProto(), HeldRetentionNanoseconds: int64(c.heldRetention), HeldSince: c.heldSince,
 			RevokedNodes: c.revoked, DrainedWorkers: c.drained.byAge.Values(), Archive: c.archive, EpochStart: c.epochStart, LostHistories: c.lostHistories,
+			Recovery:  c.recovery,
 			EpochEnds: c.epochEnds, RolledBackNumber: c.rolledBackNumber, NodeHasReported: c.hasNodeReported,
 			Roster: c.roster, RecoveredSequence: c.recoveredSequence, PartsEnabled: c.arePartsEnabled, CreatedWithParts: c.wasCreatedWithParts,
 		},

@@ -25,18 +25,6 @@ func (c *Catalog) IsEpochFromBackup() bool {
 // IsRecoveringFromLoss reports whether an unfinished recovery began with an accepted loss.
 func (c *Catalog) IsRecoveringFromLoss() bool { return c.recoveredSequence == math.MaxUint64 }
 
-// IsLossAcceptedFor reports whether a node that has number, which this catalog may lack, got it before the last accepted loss.
-// A lost history can have a later epoch than an unfinished recovery from it. After a loss, the offset
-// within an epoch follows the wall clock, so that of a history which continues the recovery is not lower.
-func (c *Catalog) IsLossAcceptedFor(number uint64) bool {
-	if len(c.lostHistories) == 0 {
-		return false
-	}
-	const offsetMask = 1<<nodeprotocol.EpochShift - 1
-	next := c.lostHistories[len(c.lostHistories)-1].GetNextNumber()
-	return number < next || c.IsRecoveringFromLoss() && number&offsetMask < next&offsetMask
-}
-
 // LostHistories returns the accepted losses, oldest first. The result must not be modified.
 func (c *Catalog) LostHistories() []*pb.LostHistory { return c.lostHistories }
 
@@ -51,13 +39,7 @@ func (c *Catalog) IsOfOtherBranch(backup *Catalog) bool {
 	return !c.isLostNumber(backup.lastNumber) && (backup.lastNumber > c.lastNumber || slices.ContainsFunc(backup.lostHistories, isUnknown))
 }
 
-// The next three methods have no record. They take a catalog that is not yet in use, and whose checkpoint a seal stores.
-
-// ExtendLostHistory adds the numbers before this epoch to the last loss. IsEpochFromBackup stays false.
-func (c *Catalog) ExtendLostHistory() {
-	last := len(c.lostHistories) - 1
-	c.lostHistories = append(slices.Clip(c.lostHistories[:last]), &pb.LostHistory{LastKnownNumber: c.lostHistories[last].GetLastKnownNumber(), NextNumber: c.epochStart - 1})
-}
+// The next two methods have no record. They take a catalog that is not yet in use, and whose checkpoint a seal stores.
 
 // InheritUploads makes IsInheritedUpload true for every upload.
 func (c *Catalog) InheritUploads() {
@@ -78,8 +60,22 @@ func NewEndRecoveryEffect() *pb.CatalogEffect {
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_EndRecovery{EndRecovery: true}}
 }
 
-// Epoch is that of the snapshot numbers and IDs that are being issued.
-func (c *Catalog) Epoch() uint64 { return nodeprotocol.GetEpoch(c.lastNumber) }
+// Epoch orders the seals of an archive. It is zero before the first recovery, and then the generation of the last
+// seal. Earlier releases counted recoveries instead, in the high bits of each number.
+func (c *Catalog) Epoch() uint64 {
+	if seals := c.lineage.Seals; len(seals) > 1 {
+		return seals[len(seals)-1].Generation
+	}
+	return c.getFormerEpoch()
+}
+
+// getFormerEpoch returns the epoch of the last number before the generations.
+func (c *Catalog) getFormerEpoch() uint64 {
+	if !c.HasGenerations() {
+		return nodeprotocol.GetEpoch(c.lastNumber)
+	}
+	return nodeprotocol.GetEpoch(generation.GetFirstNumber(c.lineage.Seals[0].Generation) - 1)
+}
 
 // takeEpochNumber returns the first number of the epoch that effect begins.
 func (c *Catalog) takeEpochNumber(effect *pb.BeginEpoch) (uint64, error) {

@@ -10,7 +10,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file remembers where each recovery has ended an epoch, so that a node can reveal a rolled-back archive at any later time.
+// This file remembers where each recovery has ended an epoch, and which numbers it has skipped.
 // Its changes have no record: they take a catalog that is not yet in use, and whose checkpoint a seal stores.
 
 // RecordEpochEnd precedes the effect that begins the epoch of nextStart.
@@ -19,6 +19,15 @@ func (c *Catalog) RecordEpochEnd(nextStart uint64, acceptsLoss bool) {
 	if c.epochEnds = append(slices.Clip(c.epochEnds), end); acceptsLoss {
 		c.rolledBackNumber = 0
 	}
+}
+
+// CountRecoveries returns the number of seals that have continued this history. Up to v0.4.0, it counts their epochs.
+func (c *Catalog) CountRecoveries() uint32 {
+	formerCount := c.getFormerEpoch()
+	if len(c.epochEnds) > 0 {
+		formerCount = min(formerCount, nodeprotocol.GetEpoch(c.epochEnds[0].GetLastNumber()))
+	}
+	return uint32(formerCount) + uint32(len(c.epochEnds))
 }
 
 // RecordBranch marks the last RecordEpochEnd as one after which other schedulers may continue the former epoch.
@@ -42,44 +51,6 @@ func (c *Catalog) BranchStart() (start uint64) {
 		}
 	}
 	return start
-}
-
-// RecordRollback sets RolledBackNumber.
-func (c *Catalog) RecordRollback(lastKnownNumber uint64) { c.rolledBackNumber = lastKnownNumber }
-
-// NewRollbackEffect is RecordRollback for a catalog in use. It needs command version 5.
-func NewRollbackEffect(lastKnownNumber uint64) *pb.CatalogEffect {
-	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_RecordRollback{RecordRollback: lastKnownNumber}}
-}
-
-// RolledBackNumber is that of pb.CatalogHeader.
-func (c *Catalog) RolledBackNumber() uint64 { return c.rolledBackNumber }
-
-// FindRollback takes the archived sequence that a node has from the epoch of number.
-// It returns the last number before the recovery that lacked it, or zero if none did.
-func (c *Catalog) FindRollback(number, sequence uint64) uint64 {
-	for _, end := range slices.Backward(c.epochEnds) {
-		switch {
-		case number >= end.GetNextStart():
-			return 0
-		case number < end.GetEpochStart():
-		case sequence > end.GetLastSequence() || nodeprotocol.GetEpoch(number) > nodeprotocol.GetEpoch(end.GetEpochStart()):
-			return max(end.GetLastNumber(), 1)
-		default:
-			return 0
-		}
-	}
-	return 0
-}
-
-// FindSequenceRollback is FindRollback for a worker without a proof. Its epoch shows no rollback, because that recovery may never have ended.
-func (c *Catalog) FindSequenceRollback(epoch, sequence uint64) uint64 {
-	for _, end := range c.epochEnds {
-		if nodeprotocol.GetEpoch(end.GetEpochStart()) <= epoch && epoch < nodeprotocol.GetEpoch(end.GetNextStart()) && sequence > end.GetLastSequence() {
-			return max(end.GetLastNumber(), 1)
-		}
-	}
-	return 0
 }
 
 // ListLostNumbers is the function of that name for this catalog, with the generations that seals have skipped.
@@ -118,12 +89,4 @@ func IsNumberLost(losses []*pb.LostHistory, ends []*pb.EpochEnd, number uint64) 
 // ContainsNumber reports whether one of ranges includes number.
 func ContainsNumber(ranges []*pb.NumberRange, number uint64) bool {
 	return slices.ContainsFunc(ranges, func(numbers *pb.NumberRange) bool { return numbers.GetFirst() <= number && number <= numbers.GetLast() })
-}
-
-// ListEpochStarts returns the first numbers of the epochs that have begun from command version 5 on, in ascending order.
-func (c *Catalog) ListEpochStarts() (starts []uint64) {
-	for _, end := range c.epochEnds {
-		starts = append(starts, end.GetNextStart())
-	}
-	return starts
 }

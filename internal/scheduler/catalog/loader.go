@@ -159,7 +159,7 @@ func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
 	c.lastVersion, c.lastChange, c.lastDataset = header.GetLastVersion(), header.GetLastChange(), header.GetLastDataset()
 	c.heldRetention, c.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
 	c.revoked, c.archive, c.lostHistories = slices.Sorted(slices.Values(header.GetRevokedNodes())), header.GetArchive(), header.GetLostHistories()
-	c.epochEnds, c.rolledBackNumber = header.GetEpochEnds(), header.GetRolledBackNumber()
+	c.epochEnds, c.rolledBackNumber, c.recovery = header.GetEpochEnds(), header.GetRolledBackNumber(), header.GetRecovery()
 	c.roster, c.recoveredSequence = header.GetRoster(), header.GetRecoveredSequence()
 	c.commitAges, c.servedBatches = header.GetCommitAges(), header.GetServedBatches()
 	c.arePartsEnabled, c.wasCreatedWithParts = header.GetPartsEnabled(), header.GetCreatedWithParts()

@@ -133,7 +133,10 @@ func (log *releasedLog) replayArchive() (*catalog.Catalog, error) {
 func (log *releasedLog) computeRecoveredDigests(r *logRunner) (digests []uint64, err error) {
 	recoverState := func(state *placement.State, lastKnownNumber uint64) {
 		// A refusal leaves a state that differs too.
-		_ = state.BeginRecovery(nodeprotocol.GetEpoch(state.Number())+1, lastKnownNumber)
+		_ = state.BeginEpoch(
+			catalog.NewEpochEffect(lastKnownNumber).GetBeginEpoch(),
+			(nodeprotocol.GetEpoch(state.Number())+1)<<nodeprotocol.EpochShift,
+		)
 		digests = append(digests, (&logRunner{state: state, catalog: state.Catalog()}).computeStateDigest())
 	}
 	for _, lastKnownNumber := range []uint64{0, r.catalog.LastNumber()} {

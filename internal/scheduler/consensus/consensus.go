@@ -141,8 +141,8 @@ type Config struct {
 	// CheckOtherBranch is optional, and is called while the archive and a peer lack this node's history, and the archive has no later epoch.
 	// Its error is only reported.
 	CheckOtherBranch func(ctx context.Context, recovery *Recovery) error
-	// GetDiskEvidence is optional, and must not block. It returns nil unless CheckDisk or CheckOtherBranch has found that the archive lacks records of this disk.
-	// Members of a later epoch, or of DiskEvidence.OtherBranch, pass the result to OnDiskEvidence, which is optional too.
+	// GetDiskEvidence is optional, and must not block. It returns nil until this disk is compared with another history.
+	// The other members pass the result to OnDiskEvidence, which is optional too.
 	GetDiskEvidence func() *DiskEvidence
 	OnDiskEvidence  func(DiskEvidence)
 	// FoundedHistoryID is that of the SealedError that stopped the previous Node, if any.

@@ -84,7 +84,7 @@ func (n *Node) checkGreeting(sender *peer, hello *greeting) error {
 		return fmt.Errorf("scheduler %q has the members %v, but %q has %v", sender.name, hello.Members, n.config.Name, n.members)
 	}
 	sender.greeting.Store(hello)
-	if n.config.OnDiskEvidence != nil && n.isEvidenceRelevant(hello) {
+	if n.config.OnDiskEvidence != nil && hello.DiskEvidence != nil {
 		n.config.OnDiskEvidence(*hello.DiskEvidence)
 	}
 	if own := n.applier.getHistoryID(); own != "" && hello.HistoryID != "" && own != hello.HistoryID {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 )
 
 // This file starts a new Raft history when no majority can prove that it has every commit.
@@ -30,18 +31,10 @@ type Seal struct {
 	URL, HeadID string
 }
 
-// DiskEvidence is the last snapshot number and archived sequence of a disk that refuses a seal.
+// DiskEvidence is the position of a disk whose history the archive does not continue.
 type DiskEvidence struct {
-	Number   uint64 `json:"number"`
-	Sequence uint64 `json:"sequence"`
-	// OtherBranch is set if the disk has ended a recovery that the archive lacks. Numbers and sequences then compare nothing.
-	OtherBranch *Branch `json:"other_branch,omitempty"`
-}
-
-// Branch identifies the archive with which a disk was compared. HistoryID is that of Seal.
-type Branch struct {
-	ClusterID string `json:"cluster_id"`
-	HistoryID string `json:"history_id"`
+	ClusterID string              `json:"cluster_id"`
+	Position  generation.Position `json:"position"`
 }
 
 // SealedError stops a node whose history is superseded. The next Open sets its log aside.
@@ -236,17 +229,6 @@ func (n *Node) hasPeerInOtherHistory() bool {
 		}
 	}
 	return false
-}
-
-// isEvidenceRelevant reports whether hello has DiskEvidence that may apply to this node's history.
-func (n *Node) isEvidenceRelevant(hello *greeting) bool {
-	if hello.DiskEvidence == nil {
-		return false
-	}
-	if branch := hello.DiskEvidence.OtherBranch; branch != nil {
-		return branch.HistoryID == n.GetSealedHistoryID()
-	}
-	return getHistoryEpoch(hello.HistoryID) < getHistoryEpoch(n.applier.getHistoryID())
 }
 
 // listWorkingMembers returns this node and the peers that answered their last poll, unless their disks have failed.

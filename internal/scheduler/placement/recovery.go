@@ -5,41 +5,12 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/generation"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/usage"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file holds the state's part of a recovery, in which inventories rebuild the replica records.
-
-// maxEpoch keeps numbers below 2^53.
-const maxEpoch = 1<<(53-nodeprotocol.EpochShift) - 1
-
-// OffsetPerGeneration converts the offset of a number within its epoch, for BeginRecoveryAt.
-const OffsetPerGeneration = 10
-
-// BeginRecovery enters a higher epoch, and discards every replica record. It takes a state that is not
-// yet in use. lastKnownNumber is that of pb.BeginEpoch.
-func (s *State) BeginRecovery(epoch, lastKnownNumber uint64) error {
-	return s.BeginRecoveryAt(min(epoch, maxEpoch+1)<<nodeprotocol.EpochShift, lastKnownNumber)
-}
-
-// BeginRecoveryAt is BeginRecovery for the epoch of firstNumber.
-func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
-	epoch := nodeprotocol.GetEpoch(firstNumber)
-	if current := nodeprotocol.GetEpoch(s.number); epoch <= current || epoch > maxEpoch {
-		return catalog.Errorf(catalog.Conflict, "the recovery's epoch is %d, expected %d to %d", epoch, current+1, maxEpoch)
-	}
-	seal := catalog.NewEpochEffect(lastKnownNumber).GetBeginEpoch()
-	if s.catalog.HasGenerations() {
-		seal.SealId, seal.StartsLineage = firstNumber, lastKnownNumber != 0
-		seal.MinGeneration = generation.GetGeneration(epoch<<nodeprotocol.EpochShift) +
-			firstNumber%(1<<nodeprotocol.EpochShift)/OffsetPerGeneration
-		return s.Seal(seal, time.Time{})
-	}
-	return s.beginEpoch(seal, firstNumber)
-}
 
 // RaiseCommandVersion converts a state that is not yet in use, unless it has the newest command version.
 func (s *State) RaiseCommandVersion(now time.Time) error {
@@ -59,10 +30,11 @@ func (s *State) Seal(seal *pb.BeginEpoch, now time.Time) error {
 	if next > generation.MaxGeneration {
 		return catalog.Errorf(catalog.Conflict, "generation %d: %v", next, generation.ErrExhausted)
 	}
-	return s.beginEpoch(seal, generation.GetFirstNumber(next))
+	return s.BeginEpoch(seal, generation.GetFirstNumber(next))
 }
 
-func (s *State) beginEpoch(seal *pb.BeginEpoch, firstNumber uint64) error {
+// BeginEpoch is Seal for a given first number, and at any command version.
+func (s *State) BeginEpoch(seal *pb.BeginEpoch, firstNumber uint64) error {
 	if s.CommandVersion() >= 5 {
 		s.catalog.RecordEpochEnd(firstNumber, seal.GetLastKnownNumber() != 0)
 	}
@@ -90,7 +62,7 @@ func (s *State) beginEpoch(seal *pb.BeginEpoch, firstNumber uint64) error {
 	return nil
 }
 
-// IsRestoring reports whether replica records are still being rebuilt after BeginRecovery.
+// IsRestoring reports whether replica records are still being rebuilt after a seal.
 func (s *State) IsRestoring() bool { return s.restoring }
 
 // listInventory needs no eligible worker, because the lost history may have listed any of these copies.
@@ -146,17 +118,8 @@ func (s *State) endRestore() {
 	s.applyEffect(catalog.NewEndRecoveryEffect())
 }
 
-// AnnouncedSequence is the archived sequence that nodes may store. It is zero until the end of a recovery is
-// archived, because another recovery would compare their sequences with the same catalog.RecoveredSequence.
-func (s *State) AnnouncedSequence() uint64 {
-	if s.restoring || slices.ContainsFunc(s.unarchived, func(record *pb.CatalogRecord) bool { return record.GetEffect().GetEndRecovery() }) {
-		return 0
-	}
-	return s.ArchivedSequence()
-}
-
 // IsFormerHistoryRetained reports whether gateways may still route by a snapshot from before
 // a recovery. Its retention starts only when the recovery ends.
 func (s *State) IsFormerHistoryRetained(expiredNumber uint64) bool {
-	return s.restoring || nodeprotocol.GetEpoch(s.number) > 0 && s.historyStart > expiredNumber
+	return s.restoring || s.catalog.Epoch() > 0 && s.historyStart > expiredNumber
 }

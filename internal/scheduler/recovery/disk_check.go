@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archiver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
@@ -85,79 +83,6 @@ func (m *Manager) loadDiskState(ctx context.Context, recovery *consensus.Recover
 		}
 	}
 	return nil, unusableReason, m.checkDiskIsReplaceable(ctx, recovery, found, head, disk, unusableReason)
-}
-
-// sealRefusal is a result of checkSealHasRecords, which only another seal can change.
-type sealRefusal struct {
-	historyID string
-	evidence  consensus.DiskEvidence
-	err       error
-}
-
-// GetDiskEvidence implements consensus.Config.GetDiskEvidence.
-func (m *Manager) GetDiskEvidence() *consensus.DiskEvidence {
-	if refusal := m.refusedSeal.Load(); refusal != nil {
-		return &refusal.evidence
-	}
-	return nil
-}
-
-// ObserveDiskEvidence implements consensus.Config.OnDiskEvidence. A leader then stops, as for a worker's proof of a rollback.
-func (m *Manager) ObserveDiskEvidence(evidence consensus.DiskEvidence) {
-	m.driver.RunEvent(func(view driver.View) {
-		if evidence.OtherBranch == nil {
-			view.Core.ObserveDiskSequence(evidence.Number, evidence.Sequence)
-		} else if evidence.OtherBranch.ClusterID == view.State.ClusterID() {
-			m.otherBranchEpoch.Store(max(m.otherBranchEpoch.Load(), nodeprotocol.GetEpoch(evidence.Number)))
-			view.Core.ObserveDiskOfOtherBranch()
-		}
-	})
-}
-
-// checkSealHasRecords fails if a recovery in found has ended the epoch of disk before its archived sequence, and no accepted loss has followed.
-func (m *Manager) checkSealHasRecords(ctx context.Context, found *archive.Archive, head *archive.Head, disk *placement.State) error {
-	if disk.ClusterID() != head.ClusterId {
-		// A backup or a copy has replaced the cluster.
-		return nil
-	}
-	archived, head, err := loadCatalog(ctx, found)
-	if err != nil {
-		return err
-	}
-	number, relation := disk.Catalog().LastNumber(), compareBranches(disk, archived)
-	if precedesLastLoss(number, disk.Catalog(), archived) {
-		return nil
-	}
-	if relation == branchDiverged {
-		return m.refuseSeal(found, head, disk, true)
-	}
-	// Below command version 5, a catalog has no epoch ends. The last record of a seal begins its epoch.
-	seal, err := found.ReadSealAfter(ctx, head, disk.Catalog().Epoch())
-	if err != nil {
-		return err
-	}
-	exceedsSeal := seal != nil && disk.ArchivedSequence() >= seal.LastSequence
-	exceedsRecovery := archived.RecoveredSequence() != 0 && disk.AnnouncedSequence() > archived.RecoveredSequence()
-	// Another recovery can have begun the same epoch, and have reached a higher sequence.
-	isOtherBranch := seal != nil && disk.AnnouncedSequence() != 0 && decodeSealPayload(seal).followsOtherHistory(disk.Catalog().Epoch(), m.process.Node.GetSealedHistoryID())
-	if !isOtherBranch && !exceedsSeal && !exceedsRecovery && archived.FindRollback(number, disk.ArchivedSequence()) == 0 {
-		return nil
-	}
-	return m.refuseSeal(found, head, disk, isOtherBranch)
-}
-
-// refuseSeal stores the result of GetDiskEvidence, and returns the reason.
-func (m *Manager) refuseSeal(found *archive.Archive, head *archive.Head, disk *placement.State, isOtherBranch bool) error {
-	evidence := consensus.DiskEvidence{Number: disk.Catalog().LastNumber(), Sequence: disk.AnnouncedSequence()}
-	if isOtherBranch {
-		evidence.OtherBranch = &consensus.Branch{ClusterID: head.ClusterId, HistoryID: head.History}
-	}
-	err := fmt.Errorf("the data directory of %s has acknowledged changes, up to sequence %d of epoch %d, and may be newer than the archive %s, which was sealed without them: "+
-		"to keep them, stop all schedulers, empty the other two data directories, and return to the current archive, or else remove the sealed one, choose another --archive and vouch for this directory; "+
-		"to accept the loss, run 'chunksched recover' if 'chunksched status' asks for it, and otherwise empty this directory",
-		m.process.Name, disk.ArchivedSequence(), disk.Catalog().Epoch(), found.URL())
-	m.refusedSeal.Store(&sealRefusal{historyID: head.History, evidence: evidence, err: err})
-	return err
 }
 
 // isSealFromEmptyDisk returns sealPayload.IsFromEmptyDisk for the seal that follows head, and stores sealed.

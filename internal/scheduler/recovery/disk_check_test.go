@@ -62,6 +62,6 @@ func TestSealIsFromAnEmptyDiskUntilAllConsentOrALossIsAccepted(t *testing.T) {
 	majority := &consensus.Recovery{FounderIDs: []string{"1", "2"}}
 	assert.True(t, manager.isSealFromEmptyDisk(majority, head, state.Catalog()))
 	assert.False(t, manager.isSealFromEmptyDisk(&consensus.Recovery{FounderIDs: []string{"1", "2", "3"}}, head, state.Catalog()))
-	require.NoError(t, state.BeginRecovery(1, 1))
+	require.NoError(t, state.Recover(placement.Recovery{SealID: 1, LastKnownNumber: 1}))
 	assert.False(t, manager.isSealFromEmptyDisk(majority, head, state.Catalog()))
 }

@@ -47,10 +47,10 @@ type Manager struct {
 	hasConsented atomic.Bool
 	// refusedSeal is the last seal that lacks records of this disk, or nil.
 	refusedSeal atomic.Pointer[sealRefusal]
-	// comparedBranch is the last archive with which CheckOtherBranch has compared this disk, or nil.
-	comparedBranch atomic.Pointer[consensus.Branch]
-	// otherBranchEpoch is the highest epoch of a peer's disk that is of another branch. The driver's mutex orders its writes.
-	otherBranchEpoch atomic.Uint64
+	// comparedHistoryID is that of the last archive with which CheckOtherBranch has compared this disk, or nil.
+	comparedHistoryID atomic.Pointer[string]
+	// diskEvidence is the position of this disk at its last comparison with another history, or nil.
+	diskEvidence atomic.Pointer[consensus.DiskEvidence]
 	// isMoveComplete is the result of hasCompletedMove, once that is true.
 	isMoveComplete atomic.Bool
 	// formerLocations maps a URL to its *formerLocation.

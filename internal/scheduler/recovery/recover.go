@@ -10,12 +10,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/process"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -34,25 +36,19 @@ type sealPayload struct {
 	ReplacedClusterID string `json:"replaced_cluster_id,omitempty"`
 	// SealCount counts the seals since a recovery last ended, this one included.
 	SealCount int `json:"seal_count,omitempty"`
-	// RecoveredNumber is the catalog's last number before the first of those. It is zero if an earlier release wrote that seal.
-	RecoveredNumber uint64 `json:"recovered_number,omitempty"`
 	// IsAuthorized means that an administrator has accepted the replacement of the founders' disks.
 	IsAuthorized bool `json:"is_authorized,omitempty"`
 	// IsFromEmptyDisk means that the nominee's disk named no archive, so that only the configuration has selected this one.
 	// Later seals repeat it until all members are founders, or a loss is accepted.
 	IsFromEmptyDisk bool `json:"is_from_empty_disk,omitempty"`
-	// PreviousEpoch and PreviousHistoryID are those of the head that this seal follows. An earlier release writes neither.
-	PreviousEpoch     uint64 `json:"previous_epoch,omitempty"`
-	PreviousHistoryID string `json:"previous_history_id,omitempty"`
 }
 
 // newSealPayload describes the seal that follows head, and continues from current.
 func newSealPayload(head *archive.Head, current *catalog.Catalog) sealPayload {
 	if current.RecoveredSequence() == 0 {
-		return sealPayload{SealCount: 1, RecoveredNumber: current.LastNumber()}
+		return sealPayload{SealCount: 1}
 	}
-	former := decodeSealPayload(head)
-	return sealPayload{SealCount: former.SealCount + 1, RecoveredNumber: former.RecoveredNumber}
+	return sealPayload{SealCount: decodeSealPayload(head).SealCount + 1}
 }
 
 // getDelay returns how long a process must have run before it writes this seal. Each seal restarts the schedulers.
@@ -95,27 +91,14 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 		m.process.Logger.Warn("recovering from the archive alone", "reason", unusableReason)
 		state = placement.NewFromCatalog(archived)
 	}
-	view := m.driver.Lock()
-	lostEpoch, isLossAccepted, rolledBackNumber := view.Core.GetLostEpoch(), view.Core.IsLossAccepted(), view.Core.GetRolledBackNumber()
-	view.Unlock()
+	input := m.newRecoveryInput(state.ClusterID(), head)
+	input.ArchivedSequence, input.IsFromDisk = head.LastSequence, unusableReason == nil
 	payload := newSealPayload(head, state.Catalog())
-	if remaining := payload.getDelay() - time.Since(m.startedAt); remaining > 0 && !recovery.IsAuthorized && !isLossAccepted {
+	if remaining := payload.getDelay() - time.Since(m.startedAt); remaining > 0 && !recovery.IsAuthorized && input.LastKnownNumber == 0 {
 		return fmt.Errorf("the last %d recoveries have not ended, so the next one waits for %s: remove their cause, and then run 'chunksched recover' to skip the delay",
 			payload.SealCount-1, remaining.Round(time.Second))
 	}
-	if isLossAccepted {
-		if rolledBackNumber != 0 {
-			payload.RecoveredNumber = min(payload.RecoveredNumber, rolledBackNumber)
-		}
-		// Without a known number, every earlier one counts as lost.
-		err = m.beginEpochAfterLoss(state, max(head.Epoch, lostEpoch, m.otherBranchEpoch.Load()), max(payload.RecoveredNumber, 1))
-	} else {
-		if rolledBackNumber != 0 {
-			state.Catalog().RecordRollback(rolledBackNumber)
-		}
-		err = m.beginNextEpoch(state, head.Epoch, lostEpoch)
-	}
-	if err != nil {
+	if err := state.Recover(input); err != nil {
 		return err
 	}
 	if mayBeCopy {
@@ -123,6 +106,18 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 		state.Catalog().RecordBranch()
 	}
 	return m.sealArchive(ctx, recovery, found, head, state, payload)
+}
+
+// newRecoveryInput has what the core knows for a seal of the cluster clusterID that follows head.
+func (m *Manager) newRecoveryInput(clusterID string, head *archive.Head) placement.Recovery {
+	view := m.driver.Lock()
+	defer view.Unlock()
+	// The epoch of a replaced cluster can exceed the clock's bound for this one.
+	headPosition := generation.Position{Number: generation.GetFirstNumber(head.Epoch)}
+	return placement.Recovery{
+		SealID: process.NewRandomID() | 1, Now: m.process.ReadMedianClock(), LastKnownNumber: view.Core.GetAcceptedLoss(),
+		Positions: append(view.Core.ListUncoveredPositions(clusterID), headPosition),
+	}
 }
 
 func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog, *archive.Head, error) {
@@ -147,7 +142,6 @@ func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog
 func (m *Manager) sealArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, state *placement.State, payload sealPayload) (err error) {
 	seal := archive.Seal{Epoch: state.Catalog().Epoch(), ClusterID: state.ClusterID(), Schedulers: m.process.GetSchedulerAddresses()}
 	payload.IsAuthorized, payload.IsFromEmptyDisk = recovery.IsAuthorized || recovery.IsCopy(), m.isSealFromEmptyDisk(recovery, head, state.Catalog())
-	payload.PreviousEpoch, payload.PreviousHistoryID = head.Epoch, head.History
 	if payload.FounderIDs = recovery.FounderIDs; state.ClusterID() == head.ClusterId {
 		maps.Copy(seal.Schedulers, head.Schedulers)
 		payload.ReplacedClusterID = decodeSealPayload(head).ReplacedClusterID
@@ -189,28 +183,27 @@ func (m *Manager) replaceClusterByBackup(ctx context.Context, backup *catalog.Ca
 		for _, name := range replaced.RevokedNodes() {
 			effects = append(effects, catalog.NewRevokeEffect(name))
 		}
-		number, err = m.fillArchive(ctx, recovery, found, head, backup, effects)
+		number, err = m.fillArchive(ctx, recovery, found, head, backup, effects, replaced.GetPosition(replaced.Sequence(), 0))
 		return err
 	})
 	return number, err
 }
 
 // fillArchive seals target with source and effects, and returns the first number. Whatever followed source is a lost history.
-func (m *Manager) fillArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, source *catalog.Catalog, effects []*pb.CatalogEffect) (uint64, error) {
-	lastNumber := source.LastNumber()
+func (m *Manager) fillArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, source *catalog.Catalog, effects []*pb.CatalogEffect, replaced ...generation.Position) (uint64, error) {
+	input, lastNumber := m.newRecoveryInput(source.ClusterID(), head), source.LastNumber()
+	input.ArchivedSequence, input.LastKnownNumber = source.Sequence(), lastNumber
+	input.Positions = append(input.Positions, replaced...)
 	for _, effect := range append(effects, catalog.NewArchiveEffect(target.URL()), catalog.NewRosterEffect(nil, source.Roster().GetNames())) {
 		if err := source.Apply(effect, catalog.Commit{Number: lastNumber}).Err; err != nil {
 			return 0, err
 		}
 	}
 	state := placement.NewFromCatalog(source)
-	view := m.driver.Lock()
-	nodeEpoch := view.Core.FindRefusedEpoch(state)
-	view.Unlock()
-	if err := m.beginEpochAfterLoss(state, max(nodeEpoch, head.Epoch), lastNumber); err != nil {
+	if err := state.Recover(input); err != nil {
 		return 0, err
 	}
-	return state.Number(), m.sealArchive(ctx, recovery, target, head, state, sealPayload{SealCount: 1, RecoveredNumber: lastNumber})
+	return state.Number(), m.sealArchive(ctx, recovery, target, head, state, sealPayload{SealCount: 1})
 }
 
 // HandleArchiveConflict follows the proof that the leader's log lacks commits, or is superseded. It may be called with the driver's mutex.

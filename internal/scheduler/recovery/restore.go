@@ -18,7 +18,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -58,10 +57,13 @@ func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, 
 	if rollback.Backup.ClusterID() != m.driver.GetClusterID() {
 		restoreBackup = call.replaceCluster
 		// A new cluster is ready before the first write of its archive, which the fill reads.
-		m.waitForCore(ctx, func(core *schedulercore.Core) bool { return core.GetArchivedSequence() > 0 })
+		// Its seal would conflict with a write that is still in flight.
+		m.waitForView(ctx, func(view driver.View) bool {
+			return view.Catalog().ArchiveURL() != "" && view.Core.GetArchivedSequence() == view.Catalog().Sequence()
+		})
 	} else {
 		// A recovery that needs no administrator refuses calls until it has heard the nodes.
-		m.waitForCore(ctx, func(core *schedulercore.Core) bool { return core.CheckArchiveIsCurrent() == nil })
+		m.waitForView(ctx, func(view driver.View) bool { return view.Core.CheckArchiveIsCurrent() == nil })
 	}
 	response, err := restoreBackup(ctx)
 	if err != nil {
@@ -71,14 +73,14 @@ func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, 
 	return response, nil
 }
 
-// waitForCore outlasts a brief obstacle, because a client cannot repeat a restore.
-func (m *Manager) waitForCore(ctx context.Context, isReady func(*schedulercore.Core) bool) {
+// waitForView outlasts a brief obstacle, because a client cannot repeat a restore.
+func (m *Manager) waitForView(ctx context.Context, isReady func(driver.View) bool) {
 	ctx, cancel := context.WithTimeout(ctx, m.process.GetSettings().WitnessLease())
 	defer cancel()
 	ctxtime.Poll(ctx, archiveReferenceInterval, func() bool {
 		view := m.driver.Lock()
 		defer view.Unlock()
-		return isReady(view.Core)
+		return isReady(view)
 	})
 }
 

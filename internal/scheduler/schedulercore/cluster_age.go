@@ -32,7 +32,7 @@ func (c *Core) ListExpectedClusterIDs(now time.Duration) (clusterIDs []string) {
 	if former := c.config.FormerClusterID; former != "" && former != c.state.ClusterID() {
 		clusterIDs = append(clusterIDs, former)
 	}
-	for _, node := range []foreignNode{c.foreignGateway, c.provenForeignWorker} {
+	for _, node := range []foreignNode{c.foreignGateway, c.provenForeignNode} {
 		if now < node.expiresAt {
 			clusterIDs = append(clusterIDs, node.clusterID)
 		}

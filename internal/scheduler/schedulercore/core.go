@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
@@ -93,7 +94,7 @@ type Config struct {
 	FormerClusterID string
 	// CACreatedAt is the time of `chunksched init`. With the zero value, no first start counts as late.
 	CACreatedAt time.Time
-	// ProofKey authenticates each pb.ArchiveProof. It is secret, and equal on all schedulers that ever serve the cluster.
+	// ProofKey authenticates positions and revocations. It is secret, and equal on all schedulers that ever serve the cluster.
 	ProofKey []byte
 	// OnLostCommits must start a recovery, because nodes have applied commits that the log lacks. It may be nil.
 	OnLostCommits func()
@@ -130,8 +131,11 @@ type Core struct {
 	foreignWorkers []foreignNode
 	// Until foreignGatewayServesUntil, a refused gateway may still have a lease of its cluster.
 	foreignGatewayServesUntil time.Duration
-	// provenForeignWorker is the last refused worker that had a proof of its cluster.
-	provenForeignWorker foreignNode
+	// provenForeignNode is the last refused node that had a position of its cluster.
+	provenForeignNode foreignNode
+	// uncoveredPositions has those that this history has lacked, by cluster ID.
+	uncoveredPositions map[string][]generation.Position
+	signed             signedPosition
 	// sharedSnapshots are those that gateways get in full, by number.
 	sharedSnapshots []sharedSnapshot
 	retiredReplicas retiredReplicaCache
@@ -158,7 +162,7 @@ func New(config Config, machine *Machine, output Output, now time.Duration) *Cor
 // ReplaceMachine follows the installation of a checkpoint. It closes every stream,
 // and restarts the leader's term state if there is one.
 func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
-	c.machine, c.state, c.sharedSnapshots = machine, machine.state, nil
+	c.machine, c.state, c.sharedSnapshots, c.uncoveredPositions = machine, machine.state, nil, nil
 	c.commitTimes, c.barrierTimes, c.timers = timeline.Timeline{}, timeline.Timeline{}, nil
 	c.commitTimes.Record(c.state.Number(), now)
 	c.committee = committeeState{digests: map[uint64]uint64{}, leasesExpireAt: c.committee.leasesExpireAt}

@@ -26,8 +26,8 @@ func TestEmptyClusterAwaitsARestoreAfterItsOwnRecovery(t *testing.T) {
 }
 
 func TestStatusNamesAClusterThatARefusedWorkerProves(t *testing.T) {
-	hello := newHello(0)
-	hello.ClusterId, hello.ArchiveProof = "cluster", newHarness(t, 1).commitWithProof()
+	hello := newHarness(t, 1).commitWithPosition().buildHello()
+	hello.ClusterId = "cluster"
 	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New())}
 	h.core = schedulercore.New(schedulercore.Config{Session: 1, ClusterID: "new"}, h.machine, h, 0)
 	h.core.BecomeLeader(1, 0)
@@ -44,11 +44,11 @@ func TestUnreachableWorkerThatMissedARecoveryIsNotDrained(t *testing.T) {
 	state, err := checkpoint.Decode(h.encodeCheckpoint())
 	require.NoError(t, err)
 	h.recoverFromState(state)
-	h.restartInEpoch(1, 0)
-	h.restartInEpoch(2, 0)
+	h.restartWorker(1)
+	h.restartWorker(2)
 	h.workers[0].isSilent = true
 	h.runFor(10 * time.Minute)
-	h.restartInEpoch(0, 0)
+	h.restartWorker(0)
 	h.workers[0].isUnreachable = true
 	h.runFor(time.Minute)
 	require.Equal(t, placement.Dead, h.getRecord(0).Liveness())

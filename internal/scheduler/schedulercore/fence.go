@@ -75,7 +75,7 @@ func (c *Core) ObserveConflict() {
 	}
 }
 
-// observeWorkerContact relies on the refusal of a Hello with a higher epoch.
+// observeWorkerContact relies on the refusal of a Hello with the position of a later seal.
 func (l *leader) observeWorkerContact(report *pb.WorkerReport, now time.Duration) {
 	vote := l.fence.votes[report.GetName()]
 	if vote.witness = report.GetWitness(); report.GetApplied() > l.state.Number() {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -27,9 +26,8 @@ func TestLeaderNeedsTheArchiveOrHalfOfTheRoster(t *testing.T) {
 	h.runFor(10 * time.Second)
 	assert.True(t, h.isLeaseRenewed())
 
-	// This worker has followed a recovery.
+	// This worker follows a recovery.
 	h.core.StreamClosed(2)
-	require.ErrorContains(t, h.core.OpenWorkerStream(2, "worker-2", "worker-2", newHello(1<<nodeprotocol.EpochShift), h.now), "has epoch 1")
 	h.runFor(6500 * time.Millisecond)
 	cycleCount := h.cycleCount
 	assert.False(t, h.isLeaseRenewed())
@@ -70,6 +68,20 @@ func TestOnlyAGatewayOrMostWorkersRevealLostCommits(t *testing.T) {
 
 	h = newHarness(t, 3)
 	h.reportFromGateway(h.machine.State().Number() + 1000)
+	h.runFor(3 * time.Second)
+	assert.Equal(t, 1, h.lostCommitsCount)
+	assert.False(t, h.isLeaseRenewed())
+}
+
+func TestWorkerThatHasFollowedARecoveryEndsTheLeasesOfTheFormerLeader(t *testing.T) {
+	h := newHarness(t, 4)
+	superseded := h.encodeCheckpoint()
+	h.sealArchive(h.encodeBackup(), false)
+	sealed := h.workers[0].disk
+	h.archiveErr = errors.New("timeout")
+	h.restartFromContent(superseded)
+	h.reportFromGateway(0)
+	require.False(t, h.restartWithDisk(sealed))
 	h.runFor(3 * time.Second)
 	assert.Equal(t, 1, h.lostCommitsCount)
 	assert.False(t, h.isLeaseRenewed())

@@ -71,7 +71,7 @@ func TestFillEndsAtTheDeadlineIfNoWorkerHasSpace(t *testing.T) {
 	h.completeChunk()
 	h.acceptLoss()
 	for index := range h.workers {
-		h.restartInEpoch(index, 0)
+		h.restartWorker(index)
 		h.workers[index].capacity = h.getVersion().Size() - 1
 	}
 	h.runFor(time.Minute)

@@ -20,7 +20,7 @@ func TestFillReservesSpaceForFirstCopies(t *testing.T) {
 			h := newHarness(t, workerCount)
 			restartWorkers := func(capacity int64) {
 				for index := range h.workers {
-					h.restartInEpoch(index, 0)
+					h.restartWorker(index)
 					h.workers[index].capacity = capacity
 				}
 			}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
@@ -24,10 +23,10 @@ func TestProvenRollbackOutlastsItsWitnessAndItsLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 6)
 			archived := h.encodeBackup()
-			proof := h.commitWithProof()
+			lost := h.commitWithPosition()
 			h.restoreBackup(archived)
 			h.restartWorkers()
-			h.restartWithProof(proof)
+			h.restartWithDisk(lost)
 			h.requireRollbackRefusal()
 			h.workers[0].isSilent = true
 			h.runFor(10 * time.Second)
@@ -71,7 +70,7 @@ func TestRecoveryWaitsForRevokedWorkersWithExtendedLeases(t *testing.T) {
 			h.archiveErr = nil
 			h.runFor(delay)
 			h.recoverFromArchive()
-			h.restartInEpoch(0, 0)
+			h.restartWorker(0)
 			h.runFor(time.Minute)
 			assert.True(t, h.machine.State().IsRestoring(), "the recovery publishes while a former leader can be proven")
 			assert.Contains(t, h.getStatus().GetRestoreWaitingReason(), "half of the workers from the archive's last outage, and has 1 of 3")
@@ -103,7 +102,7 @@ func TestRecoveryWaitsForNoRevokedWorkerAfterTheExtendedLeases(t *testing.T) {
 				h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect(worker.name)))
 			}
 			h.recoverFromArchive()
-			h.restartInEpoch(0, 0)
+			h.restartWorker(0)
 			h.runFor(time.Minute)
 			assert.False(t, h.machine.State().IsRestoring())
 		})
@@ -120,8 +119,8 @@ func publishAfterARewind(t *testing.T) (h *harness, beforeOutage, inOutage *byte
 	h.freezeWorkers(2)
 	h.archiveErr = nil
 	h.restartFromContent(bytes.NewBuffer(beforeOutage.Bytes()))
-	h.restartInEpoch(0, 0)
-	h.restartInEpoch(1, 0)
+	h.restartWorker(0)
+	h.restartWorker(1)
 	h.runFor(time.Minute)
 	h.submitChunk(1, nil)
 	h.completeChunk()
@@ -139,21 +138,6 @@ func TestExtendedLeasesProveNoLeaderOfAnAbandonedBranch(t *testing.T) {
 	h, _, inOutage := publishAfterARewind(t)
 	isPublished := h.getVersion().Phase() == catalog.Visible
 	require.False(t, isPublished && h.isRewoundLeaderProven(inOutage, 2), "a leader without the published chunk renews leases")
-}
-
-func TestWorkerWithTheEpochOfAnAbandonedRecoveryRejoins(t *testing.T) {
-	testenv.ExpectFailure(t, "the worker stays refused")
-	h := newHarness(t, 6)
-	hello := newHello(2 << nodeprotocol.EpochShift)
-	hello.ArchiveProof = h.commitWithProof()
-	h.recoverFromArchive()
-	h.restartInEpoch(1, 0)
-	h.restartInEpoch(2, 0)
-	require.Error(t, h.core.OpenWorkerStream(99, "worker-0", "worker-0", hello, h.now))
-	h.runFor(time.Minute)
-	h.requireWaiverWithoutLoss()
-	err := h.core.OpenWorkerStream(99, "worker-0", "worker-0", hello, h.now)
-	require.True(t, err == nil || h.lostCommitsCount > 0, "the worker stays refused")
 }
 
 func TestFillWaitsForARefusedGatewayOnlyWhileItHasALease(t *testing.T) {

@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -36,12 +34,7 @@ func TestAcceptedLossRenewsNoLeaseFromBeforeAChangeThatItKeeps(t *testing.T) {
 	h.submitChunk(3, nil)
 	gatewayNumber := h.machine.State().Number()
 	h.completeChunk()
-	stored, err := checkpoint.DecodeCatalog(h.encodeBackup())
-	require.NoError(t, err)
-	state := placement.NewFromCatalog(stored)
-	require.NoError(t, state.BeginRecovery(stored.Epoch()+1, rolledBackNumber))
-	h.machine, h.proposals = schedulercore.NewMachine(state), nil
-	h.core.ReplaceMachine(h.machine, h.now)
+	h.sealState(h.decodeArchive(h.encodeBackup()), placement.Recovery{LastKnownNumber: rolledBackNumber})
 	h.restartWithCopies(0, 3)
 	assert.False(t, h.isLeaseRenewedAfterReconnect(gatewayNumber))
 }
@@ -67,7 +60,7 @@ func TestFillRenewsNoLeaseOfAGatewayThatMissedALostCorrection(t *testing.T) {
 	}
 	h.runFor(3*time.Second + publicationTime)
 	require.Equal(t, catalog.Visible, h.machine.State().Version(2).Phase())
-	h.beginEpochAt(backup, 65, 1e6, true)
+	h.sealArchive(backup, true)
 	h.restartWithCopies(0, 3)
 	assert.False(t, h.isLeaseRenewedAfterReconnect(gatewayNumber))
 }
@@ -84,7 +77,7 @@ func TestRebootRenewsNoLeaseOnceAFillMayHavePublished(t *testing.T) {
 	h.completeChunk()
 	h.runFor(10 * time.Second)
 	require.False(t, h.machine.State().IsRestoring())
-	h.beginEpochAt(archived, h.machine.State().Catalog().Epoch()+1, 0, false)
+	h.sealArchive(archived, false)
 	h.restartWithCopies(0, 3)
 	h.runFor(20 * time.Second)
 	assert.False(t, h.isLeaseRenewedAfterReconnect(h.machine.State().Catalog().LostHistories()[0].GetLastKnownNumber()))
@@ -93,9 +86,11 @@ func TestRebootRenewsNoLeaseOnceAFillMayHavePublished(t *testing.T) {
 func TestRollbackToTheTimeOfAFillRenewsNoLease(t *testing.T) {
 	h := newHarness(t, 6)
 	gatewayNumber := h.machine.State().Number()
-	archived, report := h.commitAfterFill(0)
-	h.beginEpochAt(archived, 66, 3e6, false)
-	report["worker"]()
+	archived := h.runAfterFill(h.requireEndOfRecovery)
+	lost := h.commitWithPosition()
+	h.stopWorkers()
+	h.sealArchive(archived, false)
+	h.restartWithDisk(lost)
 	h.requireRollbackRefusal()
 	assert.False(t, h.isLeaseRenewedAfterReconnect(gatewayNumber))
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -21,7 +20,7 @@ func TestRevokedOperatorTakesNoNameThatAnotherHasEnrolled(t *testing.T) {
 	for _, name := range []string{"bob.first", "worker-1"} {
 		h.apply(placement.NewEffectCommand(catalog.NewClaimEffect(&pb.ClaimInvitation{Id: "bob", Worker: name})))
 	}
-	h.restartInEpoch(0, 0)
+	h.restartWorker(0)
 	h.runFor(5 * time.Second)
 	h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect(nodeprotocol.FormatRevokedOperator("bob"))))
 	h.runFor(2 * h.machine.State().Settings().HeartbeatInterval)
@@ -43,7 +42,6 @@ func TestArchiveFromBeforeTheFirstWorkerOfAUsedClusterAcknowledgesNothing(t *tes
 }
 
 func TestArchiveFromBeforeTheFirstWorkerAcknowledgesNothingWithoutAClusterIDFile(t *testing.T) {
-	testenv.ExpectFailure(t, "the rolled-back archive acknowledges calls")
 	h := newHarness(t, 0)
 	archived := h.encodeBackup()
 	h.addWorkers(3)

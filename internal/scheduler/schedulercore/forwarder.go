@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -25,8 +26,9 @@ type forwarder struct {
 	byteCount          int
 	flushedAt, flushAt time.Duration
 	isOverloaded       bool
-	// outdatedWorkers is as in pb.ReportBatch.
-	outdatedWorkers []string
+	// These two are as in pb.ReportBatch.
+	outdatedWorkers    []string
+	uncoveredPositions []generation.Position
 	// hasRevocations means that a report of the batch has revoked_nodes.
 	hasRevocations bool
 }
@@ -74,6 +76,9 @@ func (c *Core) flushReports(now time.Duration) {
 		Id:      &pb.BatchID{Session: c.config.Session, Sequence: f.sequence},
 		Workers: f.workers, Gateways: f.gateways, Objects: f.objects, Overloaded: f.isOverloaded,
 		OutdatedWorkers: f.outdatedWorkers,
+	}
+	for _, position := range f.uncoveredPositions {
+		batch.UncoveredPositions = append(batch.UncoveredPositions, position.ToProto())
 	}
 	*f = forwarder{
 		sequence:  f.sequence + 1,

@@ -115,11 +115,6 @@ func (l *leader) trackGatewayProcess(report *pb.GatewayReport, now time.Duration
 
 func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duration) {
 	if report.GetApplied() != 0 {
-		l.observeRollback(l.core.findGatewayRollback(report))
-		if current := l.state.Catalog(); current.IsRecoveringFromLoss() && report.GetArchivedSequence() != 0 && !current.IsLossAcceptedFor(report.GetApplied()) {
-			// Below command version 5, findRollback has no epoch ends.
-			l.recovery.isRollbackProven = true
-		}
 		l.recovery.downloads.hasServingGateway = true
 	}
 	tracker := l.trackGatewayProcess(report, now)
@@ -136,7 +131,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	tracker.load = report.GetLoad()
 	l.observeGatewayLease(tracker, report.GetBarrierRequested(), now)
 	// A recovery reassigns the IDs of workers.
-	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
+	if report.GetApplied() >= l.state.Catalog().EpochStart() {
 		l.requestProbes(tracker, report.GetProbeRequests(), now)
 		l.faults.ReceiveGatewayReport(tracker, report, now)
 	}

@@ -1,10 +1,8 @@
 package schedulercore
 
 import (
-	"math"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/streams"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -21,8 +19,6 @@ type gatewayStream struct {
 	streamHeader
 	// isSynchronized means that the gateway has been sent the newest snapshot.
 	isSynchronized bool
-	// mayRevealRollback means that the gateway's snapshot may have changes that a recovery lacked, so that it must keep it.
-	mayRevealRollback bool
 	streams.ReportQueue
 	offer *pb.SnapshotOffer
 	// reportedNumber is the applied number of the last report.
@@ -31,7 +27,8 @@ type gatewayStream struct {
 
 // OpenGatewayStream accepts the stream of an authenticated gateway, or returns a *catalog.Error.
 func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now time.Duration) error {
-	welcome, err := c.acceptHello(name, true, hello, now)
+	header := streamHeader{id: id, name: name, applied: hello.GetApplied()}
+	welcome, err := c.acceptHello(&header, true, hello, now)
 	if err != nil {
 		return err
 	}
@@ -49,15 +46,13 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil
 	}
-	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, offer: hello.GetOffer()}
-	// Only the first report has the gateway's sequence.
-	stream.mayRevealRollback = hello.GetApplied() != 0 && c.findRollback(hello.GetApplied(), math.MaxUint64) != 0
+	stream := &gatewayStream{streamHeader: header, offer: hello.GetOffer()}
 	c.gateways.Add(id, name, stream)
 	c.synchronizeGateway(stream)
 	return nil
 }
 
-// ReceiveGatewayReport takes ownership of the report, sets its name, and removes the tag of its archived_sequence.
+// ReceiveGatewayReport takes ownership of the report, and sets its name.
 func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now time.Duration) {
 	const maxListEntries = 1 << 16
 	stream := c.gateways.Find(id)
@@ -72,16 +67,12 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 		return
 	}
 	report.Name = stream.name
-	report.ArchivedSequence = c.discountLostSequence(decodeSequence(report.GetArchivedSequence()))
 	stream.AddReport(c.forwarder.sequence, report.GetSequence())
 	lastChange := c.getReleasedChange()
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
-	confirmsEpoch := nodeprotocol.GetEpoch(stream.reportedNumber) < nodeprotocol.GetEpoch(report.GetApplied())
+	epochStart := c.state.Catalog().EpochStart()
+	confirmsEpoch := stream.reportedNumber < epochStart && epochStart <= report.GetApplied()
 	stream.reportedNumber = report.GetApplied()
-	if stream.mayRevealRollback && c.findGatewayRollback(report) == 0 {
-		stream.mayRevealRollback = false
-		c.synchronizeGateway(stream)
-	}
 	c.queueGatewayReport(report, confirmsChange || confirmsEpoch, now)
 }
 
@@ -96,9 +87,10 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 		}
 		if stream.AcknowledgeBatch(batch) || barrier.GetPeriodic() {
 			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.Acknowledged, ReportNow: barrier.GetFirstOfTerm(), RequestsTestReads: true}
-			heartbeat.ArchivedSequence = c.tagSequence(c.state.AnnouncedSequence())
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)
-			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
+			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{
+				Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}, SignedPosition: c.offerPosition(&stream.streamHeader),
+			})
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -27,9 +28,9 @@ type sharedSnapshot struct {
 }
 
 // synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
-// it, has no snapshot to publish, or may lack changes that the gateway has.
+// it, or has no snapshot to publish.
 func (c *Core) synchronizeGateway(stream *gatewayStream) {
-	if c.state.IsRestoring() || stream.mayRevealRollback || c.state.Number() < stream.applied {
+	if c.state.IsRestoring() || c.state.Number() < stream.applied {
 		return
 	}
 	stream.isSynchronized = true
@@ -117,7 +118,12 @@ func (t *gatewayTable) listTransferNumbers() (numbers []uint64) {
 
 func (c *Core) pushDelta(commit *Commit) {
 	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
+	isNewGeneration := generation.GetGeneration(commit.Delta.GetBase()) < generation.GetGeneration(c.state.Number())
 	for _, stream := range slices.Clone(c.gateways.All()) {
+		if position := c.offerPosition(&stream.streamHeader); (isNewGeneration || commit.ReplacesRouting) && position != nil {
+			// A gateway that has served a change must be able to reveal its loss.
+			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{SignedPosition: position})
+		}
 		switch {
 		case !stream.isSynchronized:
 			c.synchronizeGateway(stream)

@@ -55,6 +55,7 @@ type harness struct {
 	explanationCount int
 
 	gatewayUpdates []*pb.GatewayUpdate
+	gatewayDisk    nodeDisk
 	fullSnapshots  []uint64
 	firstPage      int
 	closed         map[schedulercore.StreamID]error
@@ -90,10 +91,25 @@ type scriptedWorker struct {
 	// tunnels is that of its reports.
 	tunnels         []string
 	refusesGateways bool
-	// proof is that of its last heartbeat with one.
-	proof *pb.ArchiveProof
-	// announcedSequence is the last nonzero archived sequence of a heartbeat. It is not reported.
-	announcedSequence uint64
+	disk            nodeDisk
+}
+
+// nodeDisk is what a node has stored of the last updates, and presents in its Hello.
+type nodeDisk struct {
+	position []byte
+	proof    *pb.ArchiveProof
+}
+
+func (d *nodeDisk) storePosition(position []byte) {
+	if position != nil {
+		d.position = position
+	}
+}
+
+func (d nodeDisk) buildHello() *pb.Hello {
+	hello := newHello(0)
+	hello.SignedPosition, hello.ArchiveProof = d.position, d.proof
+	return hello
 }
 
 const gatewayStream = 1000
@@ -153,8 +169,8 @@ func (h *harness) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerU
 	worker.lastAssignment = cmp.Or(update.GetAssignment(), worker.lastAssignment)
 	if heartbeat := update.GetHeartbeat(); heartbeat != nil && !worker.isFrozen {
 		worker.position, worker.challenge = cmp.Or(heartbeat.Position, worker.position), cmp.Or(heartbeat.Challenge, worker.challenge)
-		worker.proof = cmp.Or(heartbeat.ArchiveProof, worker.proof)
-		worker.announcedSequence = cmp.Or(heartbeat.ArchivedSequence, worker.announcedSequence)
+		worker.disk.proof = cmp.Or(heartbeat.ArchiveProof, worker.disk.proof)
+		worker.disk.storePosition(heartbeat.SignedPosition)
 		worker.isReportDue = worker.isReportDue || heartbeat.ReportNow
 		if heartbeat.AcknowledgedSequence != 0 {
 			worker.leaseExpiresAt = time.Duration(heartbeat.AcknowledgedSequence) + h.machine.State().Settings().WitnessLease()
@@ -164,13 +180,17 @@ func (h *harness) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerU
 		}
 	}
 	if !worker.isFrozen {
+		worker.disk.storePosition(update.GetWelcome().GetSignedPosition())
 		worker.incarnation = max(worker.incarnation, update.GetAssignment().GetIncarnation())
 		worker.applied = max(worker.applied, update.GetAssignment().GetNumber(), update.GetHeartbeat().GetNumber())
 	}
 }
 
 func (h *harness) SendToGateway(_ schedulercore.StreamID, update *pb.GatewayUpdate) {
-	h.gatewayUpdates = append(h.gatewayUpdates, update)
+	h.gatewayDisk.storePosition(update.GetWelcome().GetSignedPosition())
+	if h.gatewayDisk.storePosition(update.GetSignedPosition()); update.GetUpdate() != nil {
+		h.gatewayUpdates = append(h.gatewayUpdates, update)
+	}
 }
 
 func (h *harness) SendSnapshot(_ schedulercore.StreamID, full *schedulercore.FullSnapshot, firstPage int) {
@@ -234,7 +254,7 @@ func (h *harness) restartFromContent(content *bytes.Buffer) {
 	require.NoError(h.t, err)
 	h.machine, h.proposals, h.checks, h.audits = schedulercore.NewMachine(restored), nil, nil, nil
 	h.core = schedulercore.New(schedulercore.Config{
-		Session: 1, ReadWallClock: h.readWallClock,
+		Session: 1, ReadWallClock: h.readWallClock, OnLostCommits: func() { h.lostCommitsCount++ },
 	}, h.machine, h, h.now)
 	h.core.BecomeLeader(1, h.now)
 	for index := range h.workers {
@@ -297,7 +317,7 @@ func (h *harness) sendDueReports() {
 			worker.isReportDue = false
 			worker.sequence++
 			report := &pb.WorkerReport{
-				Tunnels: worker.tunnels,
+				Tunnels: worker.tunnels, SignedPosition: worker.disk.position,
 				Session: worker.session, Incarnation: worker.incarnation, Sequence: worker.sequence, Applied: worker.applied,
 				Unknown: worker.unknown, Spec: &pb.WorkerSpec{Address: worker.name + ":1", Capacity: cmp.Or(worker.capacity, 1000), DownloadBudget: 100},
 			}

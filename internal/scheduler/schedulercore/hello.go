@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -17,21 +17,15 @@ import (
 // tries each scheduler about once in each.
 const foreignNodeTimeouts = 5
 
-// maxEpochIncrease bounds the epochs that nodes can claim, without a pb.ArchiveProof, to have followed a backup.
-// Without it, one false Hello would use up all epochs.
-const maxEpochIncrease = 100
-
 // foreignNode is a node that was refused for its cluster ID.
 type foreignNode struct {
 	name, clusterID string
 	expiresAt       time.Duration
-	// provenEpoch is that of its authentic proof, or zero.
-	epoch, provenEpoch uint64
 }
 
-// acceptHello returns the answer to a node's Hello, or why it is refused.
-func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now time.Duration) (*pb.Welcome, error) {
-	clusterID := c.state.ClusterID()
+// acceptHello returns the answer to a node's Hello, or why it is refused. It sets the position of header.
+func (c *Core) acceptHello(header *streamHeader, isGateway bool, hello *pb.Hello, now time.Duration) (*pb.Welcome, error) {
+	clusterID, name := c.state.ClusterID(), header.name
 	switch {
 	case clusterID == "":
 		return nil, catalog.Errorf(catalog.Unavailable, "the cluster is not yet initialized")
@@ -44,14 +38,15 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	if err := c.checkRevocation(name); err != nil {
 		return nil, err
 	}
+	header.position = c.decodeHelloPosition(hello)
 	// A gateway without a snapshot names a cluster whose chunks it served before its restart.
 	isUnused := !isGateway || hello.GetApplied() != 0
 	if canChangeCluster := hello.GetHasNoChunks() && (c.wasRestored() || c.hasPublished() && isUnused); c.namesOtherCluster(hello) && !canChangeCluster {
 		expiresAt := now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()
-		node := foreignNode{name: name, clusterID: nodeprotocol.TruncateMessage(hello.GetClusterId()), expiresAt: expiresAt, epoch: nodeprotocol.GetEpoch(hello.GetApplied())}
-		if c.isAuthentic(hello.GetClusterId(), hello.GetArchiveProof()) {
-			node.provenEpoch = nodeprotocol.GetEpoch(hello.GetArchiveProof().GetEpochStart())
-			c.provenForeignWorker = foreignNode{clusterID: hello.GetClusterId(), expiresAt: expiresAt}
+		node := foreignNode{name: name, clusterID: nodeprotocol.TruncateMessage(hello.GetClusterId()), expiresAt: expiresAt}
+		if header.position != (generation.Position{}) {
+			c.presentForeignPosition(hello.GetClusterId(), header.position, now)
+			c.provenForeignNode = foreignNode{clusterID: hello.GetClusterId(), expiresAt: expiresAt}
 		}
 		if c.recordForeignNode(node, isGateway); isGateway && !hello.GetIsStale() {
 			c.foreignGatewayServesUntil = expiresAt
@@ -66,25 +61,20 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 			"node %q belongs to cluster %.100q, and this is cluster %q: restore that cluster's backup, or empty the node's data directory",
 			name, hello.GetClusterId(), clusterID)
 	}
-	if epoch, own := nodeprotocol.GetEpoch(hello.GetApplied()), nodeprotocol.GetEpoch(c.state.Number()); epoch > own && !c.namesOtherCluster(hello) {
-		if c.leader != nil {
-			witness := name
-			if isGateway {
-				witness = gatewayWitness
-			}
-			c.leader.observeLostNumber(witness, hello.GetApplied(), now)
-			evidence := c.verifyEvidence(hello.GetArchiveProof(), hello.GetRevokedNodes())
-			if provenEpoch := nodeprotocol.GetEpoch(evidence.proof.GetEpochStart()); provenEpoch > own {
-				c.leader.recordLostEpoch(witness, provenEpoch, now)
-			}
-			c.leader.observeEvidence(evidence)
-		}
-		return nil, catalog.Errorf(catalog.Unavailable, "node %q has epoch %d, and this scheduler has epoch %d", name, epoch, own)
-	}
-	return &pb.Welcome{
+	welcome := &pb.Welcome{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID, Settings: c.state.Settings().ToProto(),
 		Epoch: new(c.state.Catalog().Epoch()), EpochStart: c.state.Catalog().EpochStart(),
-	}, nil
+	}
+	if c.namesOtherCluster(hello) {
+		return welcome, nil
+	}
+	if !c.PresentPosition(clusterID, header.position, now) {
+		return nil, catalog.Errorf(catalog.Unavailable,
+			"node %q has seen snapshot %d and record %d, which this scheduler's history lacks: it is at snapshot %d",
+			name, header.position.Number, header.position.Sequence, c.state.Number())
+	}
+	welcome.SignedPosition = c.offerPosition(header)
+	return welcome, nil
 }
 
 // namesOtherCluster means, for an accepted Hello, that the stream gets only the Welcome:
@@ -95,14 +85,14 @@ func (c *Core) namesOtherCluster(hello *pb.Hello) bool {
 
 // wasRestored is false for an empty cluster that has only recovered from its own archive.
 func (c *Core) wasRestored() bool {
-	return len(c.state.Catalog().LostHistories()) > 0 || nodeprotocol.GetEpoch(c.state.Number()) > 0 && c.hasPublished()
+	return len(c.state.Catalog().LostHistories()) > 0 || c.state.Catalog().Epoch() > 0 && c.hasPublished()
 }
 
 func (c *Core) hasPublished() bool {
 	switch {
 	case c.machine.routing.VersionCount() > 0:
 		return true
-	case nodeprotocol.GetEpoch(c.state.Number()) == 0:
+	case c.state.Catalog().Epoch() == 0:
 		return c.machine.routing.HistoryStart() > 0
 	}
 	// A recovery starts a history even without chunks.
@@ -121,20 +111,6 @@ func (c *Core) recordForeignNode(node foreignNode, isGateway bool) {
 	} else if !c.hasPublished() {
 		c.foreignWorkers = append(slices.DeleteFunc(c.foreignWorkers, func(known foreignNode) bool { return known.name == node.name }), node)
 	}
-}
-
-// FindRefusedEpoch returns the highest plausible epoch of the nodes that were refused for having the cluster ID of backup.
-func (c *Core) FindRefusedEpoch(backup *placement.State) (epoch uint64) {
-	for _, node := range append([]foreignNode{c.foreignGateway}, c.foreignWorkers...) {
-		if node.clusterID != backup.ClusterID() {
-			continue
-		}
-		epoch = max(epoch, node.provenEpoch)
-		if node.epoch < nodeprotocol.GetEpoch(backup.Number())+maxEpochIncrease {
-			epoch = max(epoch, node.epoch)
-		}
-	}
-	return epoch
 }
 
 // IsInUse reports whether the cluster has chunks, or a backup has filled it.

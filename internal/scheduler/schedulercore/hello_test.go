@@ -37,7 +37,7 @@ func TestRestoredClusterWelcomesOnlyForeignNodesWithoutChunks(t *testing.T) {
 	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: 5 << nodeprotocol.EpochShift}, h.now)
 	h.runFor(time.Minute)
 	assert.Len(t, h.gatewayUpdates, 1)
-	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(h.machine.State().Number()), "the report has another cluster's number")
+	assert.Zero(t, h.lostCommitsCount, "the report has another cluster's number")
 }
 
 func TestWorkerIsNotDrainedBeforeItsInventory(t *testing.T) {
@@ -53,7 +53,7 @@ func TestWorkerIsNotDrainedBeforeItsInventory(t *testing.T) {
 	assert.False(t, isDrained())
 	h.runFor(30 * time.Minute)
 	assert.False(t, isDrained(), "it is dead, and has never reported")
-	h.restartInEpoch(0, 0)
+	h.restartWorker(0)
 	h.workers[0].findings.Truncated = true
 	h.runFor(10 * time.Second)
 	assert.False(t, isDrained())

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -33,10 +32,7 @@ func TestRestoreRetainsTheCopiesOfAChangeThatWasPendingInTheBackup(t *testing.T)
 	lastKnownNumber := h.machine.State().Number()
 	h.completeChunk()
 
-	restored := placement.NewFromCatalog(stored)
-	require.NoError(t, restored.BeginRecovery(restored.Catalog().Epoch()+1, lastKnownNumber))
-	h.machine, h.proposals = schedulercore.NewMachine(restored), nil
-	h.core.ReplaceMachine(h.machine, h.now)
+	h.sealState(placement.NewFromCatalog(stored), placement.Recovery{LastKnownNumber: lastKnownNumber})
 	h.finishRecovery()
 	h.requireLateCopyRetained(1)
 }

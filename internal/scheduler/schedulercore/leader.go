@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/liveness"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcore"
@@ -91,7 +92,6 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
 	l.recovery, l.fence = resumeRecovery(core.timers, now), newFence(now)
 	l.fence.extendedLeaseNames = current.Catalog().Roster().GetExtendedLeaseNames()
-	l.resumeRollbackClaims(core.timers)
 	l.archive, l.blockedSince = newArchiveProgress(current, now), map[uint64]time.Duration{}
 	l.timelines, l.lastSubmittedChange = newTimelineTable(), current.Catalog().LastChange()
 	l.initializeWorkers(now)
@@ -126,6 +126,7 @@ func (l *leader) tick(now time.Duration) {
 	l.sendDueArchiveRequest(now)
 	l.updateWitnessedSequence(now)
 	l.recordAwaitedPhases(now)
+	l.confirmRecovery(now)
 	l.runDueCycle(now)
 	l.runDuePartialCycle(now)
 	isPeriodic := now >= l.nextBarrierAt
@@ -156,7 +157,6 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.commitTimers(barrier, now)
 		l.updateRoster(now)
 		l.closeDueUsage()
-		l.recordIssuedNumbers()
 		l.prepareNextProof(barrier, now)
 		// This keeps the connections open.
 		l.announceStoredSequence()
@@ -204,9 +204,6 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 	}
 	l.observeRecords(commit.Records, now)
 	l.recordCommitPhases(commit, now)
-	if slices.ContainsFunc(commit.Records, isAwaitedRecord) {
-		l.witnesses.recordedNumber = l.state.Number()
-	}
 	if l.isUrgentCommit(commit) {
 		l.requestCycle(now)
 	}
@@ -237,9 +234,8 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	// A worker without a delta learns a number from the next heartbeat.
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
 	for _, report := range batch.GetWorkers() {
-		l.observeWorkerSequence(report)
-		// A follower of an earlier release forwards these fields unverified.
-		l.observeEvidence(l.core.verifyEvidence(report.GetArchiveProof(), report.GetRevokedNodes()))
+		l.observeStoredPosition(report)
+		l.repeatRevocations(report.GetRevokedNodes())
 		l.observeWorkerContact(report, now)
 		l.receiveWorkerReport(report, source, expectedNumber, now)
 		l.recordDownloadPhases(report, now)
@@ -248,10 +244,6 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		if report.GetApplied() > l.state.Number() {
 			l.witnesses.recordNumber(gatewayWitness, report.GetApplied())
 		}
-		if !l.core.precedesAcceptedLoss(report.GetApplied()) {
-			l.observeArchivedSequence(gatewayWitness, report.GetArchivedSequence())
-		}
-		l.observeLostNumber(gatewayWitness, report.GetApplied(), now)
 		l.receiveGatewayReport(report, now)
 	}
 	for _, name := range batch.GetOutdatedWorkers() {
@@ -260,7 +252,9 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	for _, report := range batch.GetObjects() {
 		l.receiveObjectReport(report, now)
 	}
-	l.checkRollbackClaims()
+	for _, position := range batch.GetUncoveredPositions() {
+		l.observeUncoveredPosition(generation.ParsePosition(position), now)
+	}
 	l.updateWitnessedSequence(now)
 	l.recordCommitteeProof(now)
 	l.recordAwaitedPhases(now)

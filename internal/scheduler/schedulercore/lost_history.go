@@ -2,115 +2,168 @@ package schedulercore
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file covers a recovery from a backup, or from an archive that was rolled back. Only the nodes know of the history that followed it.
+// This file has the leader's one rule for lost history. On a position that its history still lacks after a barrier,
+// it stops, and the schedulers recover from the archive. If that lacks the position's record too, the recovery
+// acknowledges, publishes and renews nothing, until the archive is put back or an administrator accepts the loss.
 
-const rollbackAdvice = "nodes have seen a longer archive, so this one was rolled back or left by a move: put that one back or give its URL to --archive, " +
-	"and empty the schedulers' data directories; or accept the loss of acknowledged changes with 'chunksched recover'"
+const rollbackAdvice = "nodes have seen a longer archive, so this one was rolled back or left by a move: " +
+	"put that one back or give its URL to --archive, and empty the schedulers' data directories; " +
+	"or accept the loss of acknowledged changes with 'chunksched recover'"
 
-// observeArchivedSequence takes zero from a node that knows no sequence.
-func (l *leader) observeArchivedSequence(witness string, sequence uint64) {
-	if l.state.IsRestoring() && sequence != 0 {
-		l.recovery.witnessSequences[witness] = max(l.recovery.witnessSequences[witness], sequence)
+// gatewayWitness stands for all gateways. It is no valid worker name.
+const gatewayWitness = ""
+
+// lossEvidence is what nodes have shown beyond the leader's state.
+type lossEvidence struct {
+	positions []generation.Position
+	// numbers has the applied numbers by witness. They are not authentic, but up to a heartbeat newer than positions.
+	numbers map[string]uint64
+}
+
+func (e lossEvidence) isEmpty() bool { return len(e.positions)+len(e.numbers) == 0 }
+
+// witnessTable delays evidence, because a follower can apply a commit first, and the leader can be deposed.
+// What is reported becomes checked at the next barrier, and counts once that has committed.
+type witnessTable struct {
+	reported, checked lossEvidence
+	// checkedBarrierCount is the number of barriers up to that one.
+	checkedBarrierCount, committedBarrierCount uint64
+	// proposed holds the positions whose loss this term has proposed.
+	proposed []generation.Position
+}
+
+func (t *witnessTable) recordNumber(witness string, number uint64) {
+	if t.reported.numbers == nil {
+		t.reported.numbers = map[string]uint64{}
+	}
+	t.reported.numbers[witness] = max(t.reported.numbers[witness], number)
+}
+
+func (l *leader) observeUncoveredPosition(position generation.Position, now time.Duration) {
+	if !l.core.coversPosition(position) && !l.state.Catalog().IsLossRecorded(position) && !l.fence.hasConflict {
+		l.witnesses.reported.positions = addPosition(l.witnesses.reported.positions, position)
+		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings))
 	}
 }
 
-// findRollback is that of the catalog, but returns zero for a loss that was accepted.
-func (c *Core) findRollback(number, sequence uint64) uint64 {
-	current := c.state.Catalog()
-	if sequence == 0 || current.IsLossAcceptedFor(number) {
-		return 0
+func (t *witnessTable) beginCheck(barrierCount uint64) {
+	if t.checked.isEmpty() {
+		t.reported, t.checked, t.checkedBarrierCount = lossEvidence{}, t.reported, barrierCount
 	}
-	return current.FindRollback(number, sequence)
 }
 
-// findGatewayRollback needs no sequence for an epoch that the catalog has skipped: a gateway gets a snapshot only after the end of a recovery.
-func (c *Core) findGatewayRollback(report *pb.GatewayReport) uint64 {
-	return c.findRollback(report.GetApplied(), max(report.GetArchivedSequence(), 1))
-}
-
-// observeRollback takes a result of findRollback. After the end of a recovery it starts another, which waits for an administrator.
-func (l *leader) observeRollback(lastKnownNumber uint64) {
-	if lastKnownNumber == 0 {
+// finishWitnessCheck follows the commit of a barrier.
+func (l *leader) finishWitnessCheck(now time.Duration) {
+	t := &l.witnesses
+	if t.committedBarrierCount++; t.checked.isEmpty() || t.committedBarrierCount < t.checkedBarrierCount {
 		return
 	}
-	if known := l.getProvenRolledBackNumber(); l.state.IsRestoring() && l.state.CommandVersion() >= 5 && (known == 0 || lastKnownNumber < known) {
-		// The witness may never report to the next leader.
-		l.core.output.Propose(placement.NewEffectCommand(catalog.NewRollbackEffect(lastKnownNumber)))
+	isAhead := func(witness string) bool { return t.checked.numbers[witness] > l.state.Number() }
+	// A faulty gateway can cause only one recovery in each retention, and a minority of the workers none.
+	needsSeal := isAhead(gatewayWitness) && !l.state.IsFormerHistoryRetained(l.core.getExpiredNumber(now)) ||
+		2*countNames(l.getRoster(), isAhead) > len(l.getRoster())
+	for _, position := range t.checked.positions {
+		switch {
+		case l.core.coversPosition(position):
+		case l.state.IsRestoring() && !l.state.Catalog().CoversRecord(position):
+			// This state is the archive's. The node may never report to the next leader.
+			t.proposed = addPosition(t.proposed, position)
+			l.core.output.Propose(placement.NewEffectCommand(catalog.NewLostPositionEffect(position)))
+		default:
+			l.core.rememberPosition(l.state.ClusterID(), position)
+			needsSeal = true
+		}
 	}
-	l.witnesses.rolledBackNumber = selectLowerNonzero(l.witnesses.rolledBackNumber, lastKnownNumber)
-	if !l.state.IsRestoring() && !l.fence.hasConflict {
+	if t.checked = (lossEvidence{}); needsSeal && !l.mayHaveLostRecords() {
 		l.reportLostCommits()
 	}
 }
 
-// GetRolledBackNumber returns catalog.RolledBackNumber for the next seal.
-func (c *Core) GetRolledBackNumber() uint64 {
-	if c.leader == nil {
-		return c.state.Catalog().RolledBackNumber()
+func (l *leader) reportLostCommits() {
+	if !l.fence.hasConflict && l.core.config.OnLostCommits != nil {
+		l.core.config.OnLostCommits()
 	}
-	return selectLowerNonzero(c.leader.getProvenRolledBackNumber(), c.leader.findClaimedRollback())
+	l.fence.hasConflict = true
 }
 
-// getProvenRolledBackNumber omits the claims that further or revoked workers can still outvote.
-func (l *leader) getProvenRolledBackNumber() uint64 {
-	return selectLowerNonzero(l.state.Catalog().RolledBackNumber(), l.witnesses.rolledBackNumber)
+// isArchiveRolledBack reports whether the recovery waits for an administrator.
+func (l *leader) isArchiveRolledBack() bool { return l.state.Catalog().RolledBackNumber() != 0 }
+
+// mayHaveLostRecords is isArchiveRolledBack, but includes the positions that are still being checked or recorded.
+func (l *leader) mayHaveLostRecords() bool {
+	t := &l.witnesses
+	isLost := func(position generation.Position) bool { return !l.state.Catalog().CoversRecord(position) }
+	return l.state.IsRestoring() && (l.isArchiveRolledBack() ||
+		slices.ContainsFunc(slices.Concat(t.reported.positions, t.checked.positions, t.proposed), isLost))
 }
 
-func selectLowerNonzero(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-
-// observeLostNumber takes a number that witness has from before this recovery. Only that of a gateway shows
-// a publication: a worker also stores the epoch of a recovery that has never ended.
-func (l *leader) observeLostNumber(witness string, number uint64, now time.Duration) {
-	epoch, own := nodeprotocol.GetEpoch(number), nodeprotocol.GetEpoch(l.state.Number())
-	if epoch >= own && epoch < own+maxEpochIncrease {
-		l.recordLostEpoch(witness, epoch, now)
-		if witness == gatewayWitness && l.state.IsRestoring() && !l.state.Catalog().IsLossAcceptedFor(number) {
-			l.recovery.isRollbackProven = true
-		}
-	}
-}
-
-func (l *leader) recordLostEpoch(witness string, epoch uint64, now time.Duration) {
-	if !l.state.IsRestoring() {
-		return
-	}
-	if epoch > nodeprotocol.GetEpoch(l.state.Number()) {
-		l.recovery.refusedWitnesses[witness] = true
-	}
-	if epoch > l.recovery.nodeEpoch {
-		l.recovery.nodeEpoch, l.recovery.nodeEpochAt = epoch, now
-	}
-}
-
-// isNodeEpochCredible reports whether over a third of the workers that this term has heard have a later epoch.
-func (l *leader) isNodeEpochCredible() bool {
-	return 2*len(l.recovery.refusedWitnesses) > len(l.workers.byName)
-}
-
-// GetLostEpoch returns the epoch that the next seal must exceed although the archive lacks it, or zero.
-func (c *Core) GetLostEpoch() uint64 {
-	if c.leader == nil || !c.state.IsRestoring() {
+// GetAcceptedLoss returns placement.Recovery.LastKnownNumber for the next seal.
+func (c *Core) GetAcceptedLoss() uint64 {
+	if !c.IsLossAccepted() {
 		return 0
 	}
-	return c.leader.recovery.nodeEpoch
+	return c.state.Catalog().RolledBackNumber()
 }
 
-// IsLossAccepted reports whether the next seal must record a lost history, because an administrator has accepted that.
-func (c *Core) IsLossAccepted() bool {
-	return c.leader != nil && c.leader.recovery.isRollbackAccepted
+// IsLossAccepted reports whether the next seal must start a lineage, because an administrator has accepted a loss.
+func (c *Core) IsLossAccepted() bool { return c.leader != nil && c.leader.recovery.isRollbackAccepted }
+
+// findLostHistory returns what the first snapshot waits for because of a lost history, or "".
+func (l *leader) findLostHistory() string {
+	switch {
+	case l.recovery.isRollbackAccepted:
+		return "the seal that records the accepted loss"
+	case l.isArchiveRolledBack():
+		return "an administrator, because " + rollbackAdvice
+	case l.mayHaveLostRecords():
+		return "the comparison of a node's position with the archive"
+	}
+	return ""
 }
 
-// awaitsRevocations reports whether running workers may still return the revocations that followed a backup.
-func (l *leader) awaitsRevocations(now time.Duration) bool {
-	return l.state.Catalog().IsRecoveringFromLoss() && len(l.workers.byName) == 0 && now-l.startedAt < l.getFenceTimeout()
+// CheckArchiveIsCurrent fails until the nodes have had the time to reveal a longer archive, whose return would
+// discard every new effect.
+func (c *Core) CheckArchiveIsCurrent() error {
+	l := c.leader
+	switch {
+	case !c.state.IsRestoring():
+		return nil
+	case l == nil:
+		return ErrNotLeader
+	case l.isArchiveRolledBack() && !l.recovery.isRollbackAccepted:
+		return catalog.Errorf(catalog.Unavailable, rollbackAdvice)
+	case c.state.Catalog().IsRecoveryConfirmed() && !l.mayHaveLostRecords():
+		return nil
+	}
+	return catalog.Errorf(catalog.Unavailable,
+		"the recovery has not yet heard the nodes, which may know of later changes: it waits for %s",
+		cmp.Or(l.recovery.waitingReason, "their reports"))
+}
+
+// confirmRecovery lets the recovery acknowledge calls once it has heard the nodes.
+func (l *leader) confirmRecovery(now time.Duration) {
+	current, recovery := l.state.Catalog(), &l.recovery
+	if !l.state.IsRestoring() || current.IsRecoveryConfirmed() || recovery.isConfirmationProposed ||
+		l.mayHaveLostRecords() || l.fence.hasConflict {
+		return
+	}
+	// A cluster without workers has no majority to wait for, and a running node reports within the timeout.
+	isWithoutWorkers := len(l.getRoster())+len(l.workers.byName) == 0 && !current.IsRecoveringFromLoss() &&
+		l.getRecoveryEvidence().PermitsPublication() && now-l.startedAt >= l.getFenceTimeout()
+	// Only the seal that accepts a loss cannot follow a rollback.
+	if isWithoutWorkers || current.IsEpochFromBackup() && !l.awaitsRevocations(now) ||
+		recovery.hasMajority && now-recovery.majorityAt >= l.getFenceTimeout() {
+		recovery.isConfirmationProposed = true
+		l.core.output.Propose(placement.NewEffectCommand(catalog.NewConfirmRecoveryEffect()))
+	}
 }
 
 // mayServeLostHistory reports whether a running gateway may lack the first snapshot after an accepted loss.
@@ -121,87 +174,10 @@ func (l *leader) mayServeLostHistory(now time.Duration) bool {
 		return false
 	case l.gateways.byName.Len() == 0:
 		// A refused gateway tries each scheduler about once in each timeout.
-		return current.IsRecoveringFromLoss() && (now-l.startedAt < 2*l.getFenceTimeout() || now < l.core.foreignGatewayServesUntil)
+		return current.IsRecoveringFromLoss() &&
+			(now-l.startedAt < 2*l.getFenceTimeout() || now < l.core.foreignGatewayServesUntil)
 	case l.state.IsRestoring():
 		return current.IsRecoveringFromLoss()
 	}
 	return l.getServedNumber(now) < current.LostHistories()[len(current.LostHistories())-1].GetNextNumber()
-}
-
-// isArchiveRolledBack believes a proof, a gateway, or over a third of the workers that know a sequence.
-// It does not use the roster, which is as old as the archive.
-func (l *leader) isArchiveRolledBack() bool {
-	if !l.state.IsRestoring() || l.recovery.isRollbackAccepted {
-		return false
-	}
-	recovered, workerCount, aheadCount := l.state.Catalog().RecoveredSequence(), 0, 0
-	for name, sequence := range l.recovery.witnessSequences {
-		if name != gatewayWitness && !l.state.IsRevoked(name) {
-			if workerCount++; sequence > recovered {
-				aheadCount++
-			}
-		}
-	}
-	isProven := l.recovery.isRollbackProven || l.core.GetRolledBackNumber() != 0
-	return isProven || l.recovery.witnessSequences[gatewayWitness] > recovered || 3*aheadCount > workerCount
-}
-
-// CheckArchiveIsCurrent fails until the nodes have had the time to reveal a longer archive, whose return would discard every new effect.
-func (c *Core) CheckArchiveIsCurrent() error {
-	l := c.leader
-	// The workers that this epoch refuses have not reported their sequences.
-	awaitsSeal := l != nil && l.awaitsHigherEpoch() && !c.state.Catalog().IsEpochFromBackup()
-	switch {
-	case !c.state.IsRestoring():
-		return nil
-	case l == nil:
-		return ErrNotLeader
-	case l.isArchiveRolledBack():
-		return catalog.Errorf(catalog.Unavailable, rollbackAdvice)
-	case c.IsLossAccepted():
-	// Only the seal that accepts a loss cannot follow a rollback.
-	case c.state.Catalog().IsEpochFromBackup() && !l.awaitsRevocations(l.lastTickAt),
-		// A cluster without workers has no majority to wait for, and a running node reports within the timeout.
-		// The empty roster of a backup does not show that there are none.
-		len(l.getRoster()) == 0 && len(l.workers.byName) == 0 && !c.precedesFirstSubmission() && !c.state.Catalog().IsRecoveringFromLoss() &&
-			l.lastTickAt-l.startedAt >= l.getFenceTimeout() && !awaitsSeal,
-		l.recovery.hasMajority && l.lastTickAt-l.recovery.majorityAt >= l.getFenceTimeout() && !awaitsSeal:
-		return nil
-	}
-	return catalog.Errorf(catalog.Unavailable, "the recovery has not yet heard the nodes, which may know of later changes: it waits for %s", cmp.Or(l.recovery.waitingReason, "their reports"))
-}
-
-// precedesFirstSubmission reports whether the catalog has no version, although the credentials record that this cluster had one.
-func (c *Core) precedesFirstSubmission() bool {
-	for range c.state.Catalog().Versions() {
-		return false
-	}
-	return c.config.FormerClusterID == c.state.ClusterID()
-}
-
-// awaitsHigherEpoch reports whether a seal above nodeEpoch is due. Nodes can use up epochs here, so each needs an administrator's command.
-func (l *leader) awaitsHigherEpoch() bool {
-	return l.recovery.nodeEpoch != 0 && (l.state.Catalog().IsEpochFromBackup() || l.recovery.isWaived && l.isNodeEpochCredible())
-}
-
-// findLostHistory returns what the first snapshot waits for because of that history, or "".
-func (l *leader) findLostHistory(now time.Duration) string {
-	if l.isArchiveRolledBack() {
-		// The next leader must hear the workers again.
-		l.recovery.hasMajority = false
-		return "an administrator, because " + rollbackAdvice
-	}
-	if l.recovery.isRollbackAccepted {
-		return "the seal that records the accepted loss"
-	}
-	if l.awaitsHigherEpoch() {
-		if now-l.recovery.nodeEpochAt >= l.getFenceTimeout() {
-			l.reportLostCommits()
-		}
-		return "an epoch above those of the nodes"
-	}
-	if (l.state.Catalog().IsRecoveringFromLoss() || len(l.getRoster()) == 0) && len(l.workers.byName) == 0 && !l.recovery.hasMajority {
-		return "a worker; to continue without any, run 'chunksched recover'"
-	}
-	return ""
 }

@@ -48,7 +48,7 @@ func TestOneMisreportingWorkerCannotPostponeAChangeOrARepair(t *testing.T) {
 		for _, budget := range []float64{101, 10_000} {
 			t.Run(fmt.Sprint(name, " at a budget of ", budget), func(t *testing.T) {
 				h := newHarness(t, 8)
-				h.restartInEpoch(0, 0)
+				h.restartWorker(0)
 				h.workers[0].findings.Spec = &pb.WorkerSpec{DownloadBudget: budget}
 				h.runFor(10 * time.Second)
 				chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/1", Size: 900, Sha256: digest, Root: hex.EncodeToString(trueRoot), Format: jsonLines}

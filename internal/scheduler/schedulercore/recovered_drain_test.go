@@ -21,7 +21,7 @@ func TestDrainOfADeadWorkerEndsIfItWasReconciledInThisEpoch(t *testing.T) {
 	}
 	h.apply(placement.NewEffectCommand(catalog.NewDrainEffect("worker-0", true)))
 	h.recoverFromState(h.machine.State())
-	h.restartInEpoch(0, 0)
+	h.restartWorker(0)
 	h.runFor(10 * time.Second)
 	require.True(t, h.machine.State().WorkerByName("worker-0").IsReconciled())
 	h.workers[0].isSilent = true

@@ -11,7 +11,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -56,7 +55,7 @@ func (h *harness) reportCopies(index int, versionIDs ...uint64) {
 // restartWithCopies runs until the workers from first to before end have reported versionIDs.
 func (h *harness) restartWithCopies(first, end int, versionIDs ...uint64) {
 	for index := first; index < end; index++ {
-		h.restartInEpoch(index, 0)
+		h.restartWorker(index)
 		h.reportCopies(index, versionIDs...)
 	}
 	h.runFor(3 * time.Second)
@@ -115,7 +114,7 @@ func TestRecoveryEndsWithinTheLeasesOfGateways(t *testing.T) {
 			h.changeSettings(map[string]string{"repair_delay": "30m"})
 			for index := range h.workers {
 				if index != holderIndex {
-					h.restartInEpoch(index, 0)
+					h.restartWorker(index)
 					h.workers[index].findings.Truncated = isInventoryEndless
 				}
 			}
@@ -126,41 +125,21 @@ func TestRecoveryEndsWithinTheLeasesOfGateways(t *testing.T) {
 }
 
 func TestNodesThatMissedAnAcceptedLossReportNoRollback(t *testing.T) {
-	for _, witness := range []string{"workers without the epoch", "workers without its sequence", "gateway"} {
-		t.Run(witness, func(t *testing.T) {
+	for kind, present := range witnessKinds {
+		t.Run(kind, func(t *testing.T) {
 			h := newHarness(t, 5)
 			backup := h.encodeBackup()
 			for range 20 {
 				h.commitNumber()
 			}
-			proof, lostNumber := h.commitWithProof(), h.machine.State().Number()
+			lost := h.commitWithPosition()
 			h.restoreBackup(backup)
-			h.acceptLoss()
-			epoch := h.machine.State().Catalog().Epoch()
-			h.restartWorkers()
-			h.runFor(time.Minute)
-			require.False(t, h.machine.State().IsRestoring())
-			require.Less(t, h.machine.State().Catalog().Sequence(), proof.GetSequence())
+			h.finishFill(h.encodeBackup())
+			require.Less(t, h.machine.State().Catalog().Sequence(), h.decodePosition(lost).Sequence)
 
-			h.recoverFromArchive()
-			for index, worker := range h.workers {
-				h.restartInEpoch(index, epoch)
-				if index >= 2 || witness == "gateway" {
-					continue
-				}
-				hello := newHello(0)
-				if witness == "workers without its sequence" {
-					hello.Applied, hello.ArchiveProof = epoch<<nodeprotocol.EpochShift, proof
-				}
-				h.workers[index].findings.StoredArchivedSequence = proof.GetSequence()
-				require.NoError(t, h.core.OpenWorkerStream(schedulercore.StreamID(index), worker.name, worker.name, hello, h.now))
-			}
-			if witness == "gateway" {
-				require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(lostNumber), h.now))
-				h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: lostNumber, ArchivedSequence: proof.GetSequence()}, h.now)
-			}
-			h.runFor(time.Minute)
-			assert.Empty(t, h.getStatus().GetRestoreWaitingReason())
+			h.sealArchive(h.encodeBackup(), false)
+			require.True(t, present(h, lost))
+			h.requireEndOfRecovery()
 		})
 	}
 }

@@ -1,13 +1,14 @@
 package schedulercore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
@@ -32,23 +33,18 @@ type recoveryProgress struct {
 	waitingReason   string
 	// inventoryDeadline is when the next page of an inventory would have arrived.
 	inventoryDeadline time.Duration
-	// witnessSequences has the highest archived sequence that each witness has reported.
-	witnessSequences                     map[string]uint64
-	isRollbackProven, isRollbackAccepted bool
+	// sealedNames has the workers that have stored a position of this epoch.
+	sealedNames                                map[string]bool
+	isRollbackAccepted, isConfirmationProposed bool
 	// repeatedRevocations has the names that this term has revoked on a worker's evidence.
 	repeatedRevocations map[string]bool
-	// nodeEpoch is the highest epoch that a node has from another recovery, if that is not below this one's.
-	nodeEpoch   uint64
-	nodeEpochAt time.Duration
-	// refusedWitnesses has the nodes whose epoch is above this one's.
-	refusedWitnesses map[string]bool
-	isWaived         bool
-	downloads        recoveryDownloads
+	isWaived            bool
+	downloads           recoveryDownloads
 }
 
 func resumeRecovery(timers *pb.LeaderTimers, now time.Duration) recoveryProgress {
 	return recoveryProgress{
-		witnessSequences: map[string]uint64{}, repeatedRevocations: map[string]bool{}, refusedWitnesses: map[string]bool{},
+		sealedNames: map[string]bool{}, repeatedRevocations: map[string]bool{},
 		hasMajority: timers.GetRestoreMilliseconds() > 0, majorityAt: resumeTimer(timers.GetRestoreMilliseconds(), now),
 	}
 }
@@ -72,7 +68,7 @@ func (c *Core) WaiveWorkerMajority(now time.Duration) (bool, error) {
 	}
 	recovery := &c.leader.recovery
 	switch {
-	case c.leader.isArchiveRolledBack():
+	case c.leader.isArchiveRolledBack() && !recovery.isRollbackAccepted:
 		recovery.isRollbackAccepted = true
 		c.leader.reportLostCommits()
 	case len(recovery.downloads.versions) > 0:
@@ -114,20 +110,11 @@ func (l *leader) advanceRecovery(step *planner.Step) {
 
 // findRecoveryObstacle returns what the first snapshot waits for, or "".
 func (l *leader) findRecoveryObstacle(step *planner.Step) string {
-	if reason := l.findLostHistory(step.Now); reason != "" {
+	if reason := l.findLostHistory(); reason != "" {
 		return reason
 	}
 	if !l.recovery.hasMajority {
-		roster := l.getRoster()
-		// The acceptance of a loss includes the waiver for its own epoch only: that epoch's leader may have published without the archive.
-		if count := countNames(roster, l.hasLeftFormerEpoch); len(roster) > 0 && 2*count <= len(roster) && !l.state.Catalog().IsEpochFromBackup() {
-			if l.isNodeEpochCredible() {
-				return fmt.Sprintf("a majority of the workers, and has %d of %d, because %d have a later epoch from another recovery; if no former scheduler runs, run 'chunksched recover'",
-					count, len(roster), len(l.recovery.refusedWitnesses))
-			}
-			return fmt.Sprintf("a majority of the workers, and has %d of %d; if the others are lost and no former scheduler runs, run 'chunksched recover'", count, len(roster))
-		}
-		if reason := l.explainFormerLeases(step.Now); reason != "" {
+		if reason := cmp.Or(l.explainMissingWorkers(), l.explainFormerLeases(step.Now)); reason != "" {
 			return reason
 		}
 		l.recovery.hasMajority, l.recovery.majorityAt = true, step.Now
@@ -150,16 +137,55 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 	return l.findAwaitedDownloads(step)
 }
 
+// getRecoveryEvidence counts the acceptance of a loss as the waiver for its own epoch only: that epoch's leader may
+// have published without the archive.
+func (l *leader) getRecoveryEvidence() generation.RecoveryEvidence {
+	current := l.state.Catalog()
+	return generation.RecoveryEvidence{
+		RosterSize: len(l.getRoster()), SealedCount: countNames(l.getRoster(), l.hasLeftFormerEpoch),
+		HasDiskPosition: current.HasDiskPosition(), IsWaived: current.IsEpochFromBackup(),
+	}
+}
+
+// explainMissingWorkers returns "" once enough workers have reported.
+func (l *leader) explainMissingWorkers() string {
+	evidence := l.getRecoveryEvidence()
+	switch {
+	case (l.state.Catalog().IsRecoveringFromLoss() || evidence.RosterSize == 0) && len(l.workers.byName) == 0:
+		return "a worker; to continue without any, run 'chunksched recover'"
+	case evidence.PermitsPublication():
+		return ""
+	case evidence.RosterSize == 0:
+		return "an administrator, because the archive names no worker, and no scheduler's disk shows that it is current; " +
+			"start the cluster's workers, and then run 'chunksched recover'"
+	}
+	return fmt.Sprintf("a majority of the workers, and has %d of %d; "+
+		"if the others are lost and no former scheduler runs, run 'chunksched recover'",
+		evidence.SealedCount, evidence.RosterSize)
+}
+
+// observeStoredPosition takes a worker's report.
+func (l *leader) observeStoredPosition(report *pb.WorkerReport) {
+	if !l.state.IsRestoring() || l.recovery.sealedNames[report.GetName()] {
+		return
+	}
+	position, isAuthentic := l.core.DecodePosition(l.state.ClusterID(), report.GetSignedPosition())
+	if isAuthentic && position.Number >= l.state.Catalog().EpochStart() {
+		l.recovery.sealedNames[report.GetName()] = true
+	}
+}
+
 // hasLeftFormerEpoch relies on a former leader refusing a revoked worker. One that is rewound
 // to before the revocation does not, but gets that worker's vote only under an extended lease.
 func (l *leader) hasLeftFormerEpoch(name string) bool {
 	return l.state.IsRevoked(name) || l.hasStoredEpoch(name)
 }
 
-// hasStoredEpoch relies on a worker reporting no number of an epoch that is not on its disk.
+// hasStoredEpoch reports whether the worker has registered, and has a position on its disk that no earlier leader
+// covers. Such a leader would otherwise get its votes, and renew leases on the versions that this one replaces.
 func (l *leader) hasStoredEpoch(name string) bool {
 	tracker := l.workers.byName[name]
-	return tracker != nil && nodeprotocol.GetEpoch(tracker.applied) == nodeprotocol.GetEpoch(l.state.Number())
+	return l.recovery.sealedNames[name] && tracker != nil && tracker.applied >= l.state.Catalog().EpochStart()
 }
 
 func (l *leader) hasIncompleteInventory() bool {

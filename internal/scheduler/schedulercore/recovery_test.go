@@ -2,6 +2,7 @@ package schedulercore_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
@@ -35,28 +37,42 @@ func (h *harness) restoreBackup(backup *bytes.Buffer) {
 	h.recoverFromState(placement.NewFromCatalog(stored))
 }
 
+// recoverFromState follows the loss of the schedulers' disks.
 func (h *harness) recoverFromState(restored *placement.State) {
-	require.NoError(h.t, restored.BeginRecovery(restored.Catalog().Epoch()+1, 0))
-	h.machine, h.proposals = schedulercore.NewMachine(restored), nil
+	h.sealState(restored, placement.Recovery{})
+}
+
+// sealState completes recovery as package recovery does, and continues with the sealed state.
+func (h *harness) sealState(state *placement.State, recovery placement.Recovery) {
+	recovery.SealID, recovery.Now, recovery.ArchivedSequence = rand.Uint64()|1, h.readWallClock(), state.Catalog().Sequence()
+	recovery.Positions = h.core.ListUncoveredPositions(state.ClusterID())
+	require.NoError(h.t, state.Recover(recovery))
+	h.machine, h.proposals = schedulercore.NewMachine(state), nil
 	h.core.ReplaceMachine(h.machine, h.now)
 }
 
-// restartInEpoch starts a worker whose disk holds the epoch, and no copy.
-func (h *harness) restartInEpoch(index int, epoch uint64) {
-	former := h.workers[index]
+// restartWorker starts a worker with an empty disk.
+func (h *harness) restartWorker(index int) {
+	require.NoError(h.t, h.tryRestartWorker(index, newHello(0)))
+}
+
+// tryRestartWorker returns the refusal of hello. The worker has no copy.
+func (h *harness) tryRestartWorker(index int, hello *pb.Hello) error {
+	former, id := h.workers[index], schedulercore.StreamID(index)
 	h.workers[index] = &scriptedWorker{name: former.name, session: former.session + 1}
-	require.NoError(h.t, h.core.OpenWorkerStream(schedulercore.StreamID(index), former.name, former.name, newHello(epoch<<40), h.now))
+	h.core.StreamClosed(id)
+	return h.core.OpenWorkerStream(id, former.name, former.name, hello, h.now)
 }
 
 func TestRestartDuringARestoreKeepsTheEpoch(t *testing.T) {
 	h := newHarness(t, 1)
 	h.recoverFromArchive()
-	h.restartInEpoch(0, 0)
+	h.restartWorker(0)
 	h.runFor(3 * time.Second)
 	require.True(t, h.machine.State().IsRestoring())
-	h.restartInEpoch(0, 1)
+	h.restartWorker(0)
 	h.runFor(20 * time.Second)
-	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(h.machine.State().Number()))
+	assert.Zero(t, h.lostCommitsCount)
 	assert.False(t, h.machine.State().IsRestoring())
 }
 
@@ -69,7 +85,7 @@ func TestOneWorkerCannotPostponeTheEndOfARestore(t *testing.T) {
 		"number above 2^53":    func(h *harness, _ int) { h.workers[0].findings.Applied = 1 << 60 },
 		"restarts every 2 s": func(h *harness, second int) {
 			if second%2 == 0 {
-				h.restartInEpoch(0, 0)
+				h.restartWorker(0)
 			}
 		},
 	} {
@@ -77,7 +93,7 @@ func TestOneWorkerCannotPostponeTheEndOfARestore(t *testing.T) {
 			h := newHarness(t, 10)
 			h.recoverFromArchive()
 			for index := range h.workers {
-				h.restartInEpoch(index, 0)
+				h.restartWorker(index)
 			}
 			for second := 0; second < 150 && h.machine.State().IsRestoring(); second++ {
 				injectFault(h, second)
@@ -92,7 +108,7 @@ func TestUnknownCopiesAreBounded(t *testing.T) {
 	h := newHarness(t, 4)
 	h.recoverFromArchive()
 	for index := range h.workers {
-		h.restartInEpoch(index, 0)
+		h.restartWorker(index)
 	}
 	h.runFor(time.Minute)
 	for second := range uint64(40) {
@@ -109,7 +125,7 @@ func TestInventoryTimeoutSurvivesLeaderChanges(t *testing.T) {
 	h := newHarness(t, 10)
 	h.recoverFromArchive()
 	for index := range h.workers {
-		h.restartInEpoch(index, 0)
+		h.restartWorker(index)
 	}
 	h.workers[0].findings.Truncated = true
 	for range 8 {
@@ -126,7 +142,7 @@ func TestInventoryTimeoutWaitsForASilentFleet(t *testing.T) {
 	}
 	h.runFor(10 * time.Minute)
 	for index := range h.workers {
-		h.restartInEpoch(index, 0)
+		h.restartWorker(index)
 		h.workers[index].findings.Truncated = true
 	}
 	h.runFor(time.Minute)
@@ -138,13 +154,13 @@ func TestWorkerWithManyOrphansDeletesThemAll(t *testing.T) {
 	h := newHarness(t, 4)
 	h.recoverFromArchive()
 	for index := range h.workers {
-		h.restartInEpoch(index, 0)
+		h.restartWorker(index)
 	}
 	h.runFor(time.Minute)
 	values := map[string]string{"pause_deletions": "false", "grace_window": "20s", "max_query_duration": "20s"}
 	h.apply(placement.NewEffectCommand(catalog.NewSettingsEffect(values)))
 	h.runFor(time.Hour) // The former retention ends.
-	h.restartInEpoch(0, 1)
+	h.restartWorker(0)
 	worker, isDeleted := h.workers[0], map[uint64]bool{}
 	for second := 0; second < 300 && len(isDeleted) < fileCount; second++ {
 		worker.unknown, worker.findings.Absent = nil, nil
@@ -175,11 +191,11 @@ func startRecoveryOfChunk(t *testing.T) (h *harness, holderIndex int) {
 func TestRecoveryWaitsForAMajorityAndThenForTheFence(t *testing.T) {
 	h := newHarness(t, 4)
 	h.recoverFromArchive()
-	h.restartInEpoch(0, 0)
-	h.restartInEpoch(1, 0)
+	h.restartWorker(0)
+	h.restartWorker(1)
 	h.runFor(time.Hour)
 	assert.Contains(t, h.getStatus().GetRestoreWaitingReason(), "has 2 of 4")
-	h.restartInEpoch(2, 0)
+	h.restartWorker(2)
 	h.runFor(7 * time.Second)
 	assert.True(t, h.machine.State().IsRestoring())
 	h.runFor(4 * time.Second)
@@ -193,7 +209,7 @@ func TestRevokedWorkerDoesNotDelayARecovery(t *testing.T) {
 	h := newHarness(t, 2)
 	h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect("worker-1")))
 	h.recoverFromArchive()
-	h.restartInEpoch(0, 0)
+	h.restartWorker(0)
 	h.runFor(12 * time.Second)
 	assert.False(t, h.machine.State().IsRestoring())
 }
@@ -202,7 +218,7 @@ func TestRecoveryWaitsOneRepairDelayForAnAbsentHolder(t *testing.T) {
 	h, holderIndex := startRecoveryOfChunk(t)
 	for index := range h.workers {
 		if index != holderIndex {
-			h.restartInEpoch(index, 0)
+			h.restartWorker(index)
 		}
 	}
 	h.runFor(h.machine.State().Settings().RepairDelay)
@@ -216,31 +232,25 @@ func TestRecoveryWaitsOneRepairDelayForAnAbsentHolder(t *testing.T) {
 func TestRecoveryDoesNotWaitForAChunkThatNoWorkerHas(t *testing.T) {
 	h, _ := startRecoveryOfChunk(t)
 	for index := range h.workers {
-		h.restartInEpoch(index, 0)
+		h.restartWorker(index)
 	}
 	h.runFor(12 * time.Second)
 	assert.False(t, h.machine.State().IsRestoring())
 }
 
 func TestOneWorkerCannotExhaustTheEpochs(t *testing.T) {
-	const lastEpoch = 1<<(53-nodeprotocol.EpochShift) - 1
 	h := newHarness(t, 10)
 	hello := newForeignHello(false)
-	hello.Applied = (lastEpoch - 1) << nodeprotocol.EpochShift
-	require.Error(t, h.core.OpenWorkerStream(99, "liar", "liar", hello, h.now))
-	backup := catalog.New()
-	require.NoError(t, backup.Apply(catalog.NewInitializeEffect(hello.ClusterId, h.machine.State().Settings().ToProto()), catalog.Commit{Number: 1}).Err)
-	assert.Zero(t, h.core.FindRefusedEpoch(placement.NewFromCatalog(backup)))
+	hello.Applied = generation.MaxNumber - 1
+	hello.SignedPosition = generation.Position{Number: hello.Applied}.Encode([]byte("another key"), hello.ClusterId)
+	require.Error(t, h.tryRestartWorker(0, hello))
+	assert.Empty(t, h.core.ListUncoveredPositions(hello.ClusterId))
 
 	h.recoverFromArchive()
-	require.Error(t, h.core.OpenWorkerStream(99, "liar", "liar", newHello(hello.Applied), h.now))
-	assert.Zero(t, h.core.GetLostEpoch())
-	require.Error(t, h.core.OpenWorkerStream(99, "liar", "liar", newHello(50<<nodeprotocol.EpochShift), h.now))
-	for index := range h.workers {
-		h.restartInEpoch(index, 0)
-	}
-	h.runFor(time.Minute)
-	assert.False(t, h.machine.State().IsRestoring())
+	h.restartWorkers()
+	hello.ClusterId = ""
+	require.NoError(t, h.tryRestartWorker(0, hello))
+	h.requireEndOfRecovery()
 	assert.Zero(t, h.lostCommitsCount)
-	assert.Zero(t, h.core.GetLostEpoch())
+	assert.Empty(t, h.core.ListUncoveredPositions("cluster"))
 }

@@ -12,7 +12,7 @@ import (
 
 func TestRepeatedDrainOfAnUnreachableWorkerChecksTheFloorAgain(t *testing.T) {
 	h := recoverWithoutDrainingWorker(t)
-	h.restartInEpoch(3, 0)
+	h.restartWorker(3)
 	h.workers[3].isUnreachable = true
 	h.reportCopies(3, 1)
 	isDrained := func() bool {

@@ -14,7 +14,7 @@ import (
 // The leader that accepted the loss may have ended its recovery on the workers' votes, without a write to the archive.
 func TestRecoveryAfterAnAcceptedLossWaitsForAMajority(t *testing.T) {
 	for name, endWait := range map[string]func(h *harness){
-		"workers return": func(h *harness) { h.restartInEpoch(1, 0); h.restartInEpoch(2, 0) },
+		"workers return": func(h *harness) { h.restartWorker(1); h.restartWorker(2) },
 		"recover": func(h *harness) {
 			isWaived, err := h.core.WaiveWorkerMajority(h.now)
 			require.NoError(h.t, err)
@@ -25,7 +25,7 @@ func TestRecoveryAfterAnAcceptedLossWaitsForAMajority(t *testing.T) {
 			h := newHarness(t, 4)
 			h.acceptLoss()
 			h.recoverFromArchive()
-			h.restartInEpoch(0, 0)
+			h.restartWorker(0)
 			h.runFor(time.Minute)
 			require.Contains(t, h.getStatus().GetRestoreWaitingReason(), "a majority of the workers, and has 1 of 4")
 			require.Error(t, h.core.CheckArchiveIsCurrent())
@@ -45,7 +45,7 @@ func TestRecoveryAfterAnAcceptedLossWaitsForExtendedLeases(t *testing.T) {
 	h.archiveErr = nil
 	h.acceptLoss()
 	h.recoverFromArchive()
-	h.restartInEpoch(0, 0)
+	h.restartWorker(0)
 	h.runFor(time.Minute)
 	assert.Contains(t, h.getStatus().GetRestoreWaitingReason(), "half of the workers from the archive's last outage, and has 1 of 3")
 }
@@ -64,7 +64,7 @@ func TestRecoveryOfAFillAcknowledgesNothingBeforeAWorkerReports(t *testing.T) {
 			h.acceptLoss()
 			h.runFor(time.Minute)
 			require.NoError(t, h.core.CheckArchiveIsCurrent(), "the epoch of the fill itself")
-			h.recoverFromArchive()
+			h.recoverFromDisk()
 			h.runFor(time.Minute)
 			require.ErrorContains(t, h.core.CheckArchiveIsCurrent(), "to continue without any, run 'chunksched recover'")
 			endWait(h)

@@ -32,7 +32,7 @@ func TestCopiesThatReturnAfterALossAreListedAgain(t *testing.T) {
 		h.runFor(30 * time.Second)
 		require.Len(t, slices.Collect(h.getVersion().Replicas()), 3-lostCount)
 		for index := range lostCount {
-			h.restartInEpoch(index, 0)
+			h.restartWorker(index)
 			h.workers[index].unknown = []*pb.UnknownCopy{{Version: 1, Size: 10, Fingerprint: nodeprotocol.ComputeFingerprint(strings.Repeat("a", 64))}}
 		}
 		h.runFor(5 * time.Second)

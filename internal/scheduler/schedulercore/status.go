@@ -49,9 +49,10 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		break
 	}
 	status.AwaitedClusterId, status.RestoreWaitingReason = c.getAwaitedClusterID(now), l.recovery.waitingReason
-	if status.ServesLostHistory = l.mayServeLostHistory(now); now < c.provenForeignWorker.expiresAt {
-		status.RefusedClusterId = c.provenForeignWorker.clusterID
+	if status.ServesLostHistory = l.mayServeLostHistory(now); now < c.provenForeignNode.expiresAt {
+		status.RefusedClusterId = c.provenForeignNode.clusterID
 	}
+	status.RecoveryCount = c.state.Catalog().CountRecoveries()
 	status.Paused = l.settings.ListPaused()
 	if l.settings.Migrating {
 		status.Migration = l.describeMigration()

@@ -1,6 +1,7 @@
 package schedulercore
 
 import (
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/scheduler/streams"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -11,6 +12,8 @@ type streamHeader struct {
 	name string
 	// applied is the node's number at its Hello. It gets no state below it.
 	applied uint64
+	// position is that of its Hello, or the zero value.
+	position generation.Position
 	// sentRelays is the last list in a heartbeat, or nil.
 	sentRelays *pb.RelayList
 	// sentJoins is the last list that a gateway was sent, or nil. Streams with equal lists mostly share one.

@@ -182,7 +182,7 @@ func TestSettingsReachWorkersAsADelta(t *testing.T) {
 
 func TestOversizedSpecIsRefused(t *testing.T) {
 	h := newHarness(t, 1)
-	h.restartInEpoch(0, 0)
+	h.restartWorker(0)
 	spec := &pb.WorkerSpec{}
 	spec.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 1<<20)))
 	h.workers[0].findings.Spec = spec

@@ -78,7 +78,6 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 	timers := &pb.LeaderTimers{
 		WorkerSilenceMilliseconds: map[uint32]int64{}, GatewaySilenceMilliseconds: map[string]int64{},
 		RestoreMilliseconds: l.recovery.encodeTimer(now),
-		RollbackClaims:      l.listRollbackClaims(),
 	}
 	l.liveness.SaveGrace(timers, now)
 	isSilent := func(heardAt time.Duration) bool {

@@ -7,10 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 )
 
 func TestRewindWithinAnOutageOfTheArchiveReusesNoNumber(t *testing.T) {
@@ -19,61 +17,60 @@ func TestRewindWithinAnOutageOfTheArchiveReusesNoNumber(t *testing.T) {
 	h.archiveErr = errors.New("connection refused")
 	saved := h.encodeCheckpoint()
 	for range 20 {
-		h.restartInEpoch(0, 0)
+		h.restartWorker(0)
 		h.runFor(2 * time.Second)
 	}
-	lostNumber, storedProof := h.machine.State().Number(), h.workers[1].proof
+	lostNumber, disk := h.machine.State().Number(), h.workers[1].disk
 	h.restartFromContent(saved)
 	h.restartWorkers()
-	h.restartWithProof(storedProof)
+	h.restartWithDisk(disk)
 	h.archiveErr = nil
 	h.runFor(time.Minute)
 	isProven, _ := h.core.RequestProof(0, h.now)
 	require.False(t, isProven && h.machine.State().Number() < lostNumber, "the leader issues a number again")
 }
 
-func TestRewindWithinAHeartbeatReusesNoNumber(t *testing.T) {
-	testenv.ExpectFailure(t, "the leader issues a number again")
+// No node has stored the lost number, so the leader may issue it again, but only with the same chunks.
+func TestRewindWithinAHeartbeatReusesNoNumberForOtherContents(t *testing.T) {
 	h := newHarness(t, 3)
 	h.runFor(time.Minute)
 	saved, savedNumber := h.encodeCheckpoint(), h.machine.State().Number()
-	for h.restartInEpoch(0, 0); h.machine.State().Number() == savedNumber; {
+	for h.restartWorker(0); h.machine.State().Number() == savedNumber; {
 		h.runFor(time.Millisecond)
 	}
-	lostNumber, storedProof := h.machine.State().Number(), h.workers[1].proof
+	lostNumber, disk := h.machine.State().Number(), h.workers[1].disk
 	h.restartFromContent(saved)
 	h.restartWorkers()
-	h.restartWithProof(storedProof)
+	h.restartWithDisk(disk)
 	h.runFor(time.Minute)
-	require.False(t, h.lostCommitsCount == 0 && h.machine.State().Number() >= lostNumber, "the leader issues a number again")
+	h.submitChunk(1, nil)
+	h.completeChunk()
+	require.Zero(t, h.lostCommitsCount)
+	require.Equal(t, catalog.Visible, h.getVersion().Phase())
+	require.Greater(t, generation.GetGeneration(h.getVersion().VisibleFrom()), generation.GetGeneration(lostNumber))
 }
 
-func TestProofThatFollowsTheEndOfARecoveryRevealsItsRollback(t *testing.T) {
+func TestPositionThatFollowsTheEndOfARecoveryRevealsItsRollback(t *testing.T) {
 	h := newHarness(t, 5)
 	archived := h.encodeBackup()
-	proof := h.commitWithProof()
+	lost := h.commitWithPosition()
 	h.restoreBackup(archived)
 	h.restartWorkers()
 	h.workers[0].isSilent = true
 	h.runFor(time.Minute)
 	require.False(t, h.machine.State().IsRestoring())
-	h.restartWithProof(proof)
+	h.restartWithDisk(lost)
 	h.runFor(time.Minute)
-	require.NotZero(t, h.lostCommitsCount, "the proof is ignored")
+	require.NotZero(t, h.lostCommitsCount, "the position is ignored")
 }
 
 func TestReturningWorkerStopsAClusterThatAWrongArchiveHasStarted(t *testing.T) {
-	testenv.ExpectFailure(t, "the mistaken cluster continues")
-	hello := newHello(0)
-	hello.ClusterId, hello.ArchiveProof = "cluster", newHarness(t, 1).commitWithProof()
-	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New())}
-	h.core = schedulercore.New(schedulercore.Config{Session: 1, ClusterID: clusterid.New(), NewPlanner: h.newPlanner}, h.machine, h, 0)
-	h.core.BecomeLeader(1, 0)
-	h.runFor(time.Second)
+	h, hello := startLaterCluster(t, "")
 	h.addWorkers(1)
 	h.submitChunk(1, nil)
 	h.completeChunk()
 	require.True(t, h.core.IsInUse())
 	require.Error(t, h.core.OpenWorkerStream(99, "former", "former", hello, h.now))
-	require.Error(t, h.core.CheckNotAwaitingRestore(h.now), "the mistaken cluster continues")
+	h.followLostCommits()
+	h.requireRollbackRefusal()
 }

@@ -36,7 +36,7 @@ func TestDrainOfAnUnreachableWorkerWithoutAnInventoryEnds(t *testing.T) {
 	for range 180 {
 		// A running worker registers again after the leader has removed it.
 		if h.workers[3].isUnregistered {
-			h.restartInEpoch(3, 0)
+			h.restartWorker(3)
 			h.workers[3].isUnreachable = true
 			h.reportCopies(3, 1)
 		}
@@ -61,7 +61,7 @@ func TestDrainOfAnUnreachableWorkerWaitsForTheFloorOfItsCopies(t *testing.T) {
 	h.workers[2].isSilent = true
 	h.restartWithCopies(0, 2, 1)
 	h.runFor(5 * time.Minute)
-	h.restartInEpoch(2, 0)
+	h.restartWorker(2)
 	h.workers[2].isUnreachable = true
 	h.reportCopies(2, 1)
 	h.runFor(h.machine.State().Retention() + 10*time.Minute)

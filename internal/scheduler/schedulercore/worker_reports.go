@@ -26,9 +26,6 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 			if tracker != nil {
 				tracker.recordUnregisteredReport(report, now)
 			}
-			if tracker == nil || tracker.session == 0 {
-				l.observeLostNumber(report.GetName(), report.GetApplied(), now)
-			}
 		}
 		return
 	}

@@ -37,14 +37,14 @@ type workerStream struct {
 	// witness is that of the latest report, and pushedSequence the last that pushPosition has sent.
 	witness        *pb.WitnessReport
 	pushedSequence uint64
-	// evidence and helloNumber are those of the Hello.
-	evidence    nodeEvidence
-	helloNumber uint64
+	// revokedNames are the verified ones of the Hello, while the catalog lacks any.
+	revokedNames []string
 }
 
 // OpenWorkerStream accepts the stream of an authenticated worker, or returns a *catalog.Error.
 func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.Hello, now time.Duration) error {
-	welcome, err := c.acceptHello(name, false, hello, now)
+	header := streamHeader{id: id, name: name, applied: hello.GetApplied()}
+	welcome, err := c.acceptHello(&header, false, hello, now)
 	if err != nil {
 		return err
 	}
@@ -52,8 +52,7 @@ func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.He
 		if earlier := c.findWorkerStream(name); earlier != nil {
 			c.closeStream(earlier.id, catalog.Errorf(catalog.Unavailable, "node %q has opened another stream", name))
 		}
-		evidence := c.verifyEvidence(hello.GetArchiveProof(), hello.GetRevokedNodes())
-		c.workers.Add(id, name, &workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, evidence: evidence, helloNumber: hello.GetApplied()})
+		c.workers.Add(id, name, &workerStream{streamHeader: header, operator: operator, revokedNames: c.verifyRevocations(hello)})
 	}
 	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
 	return nil
@@ -79,18 +78,13 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 		c.closeStream(id, err)
 		return
 	}
-	if c.attachEvidence(report, &stream.evidence); report.GetArchiveProof() != nil {
+	if c.attachRevocations(report, stream); report.GetRevokedNodes() != nil {
 		size = proto.Size(report)
 	}
 	report.Name, report.Operator = stream.name, stream.operator
-	c.clearLostSequences(report, stream)
 	if report.GetIncarnation() == 0 {
 		// Only the Hello has the number of the earlier sessions.
 		report.Applied = stream.applied
-		if epochStart := c.state.Catalog().EpochStart(); stream.evidence.proof.GetEpochStart() == epochStart {
-			// The worker's disk keeps the first number that it got in this epoch, even one of an abandoned recovery.
-			report.Applied = max(stream.applied, epochStart)
-		}
 	}
 	if report.GetSession() != stream.session {
 		stream.session, stream.incarnation = report.GetSession(), report.GetIncarnation()
@@ -152,7 +146,7 @@ func (c *Core) synchronizeWorker(stream *workerStream) {
 		stream.heldChecksum = nil
 	case stream.incarnation != 0:
 		stream.isUnregistered = true
-		unregistered := &pb.Unregistered{ByRecovery: nodeprotocol.GetEpoch(stream.incarnation) < nodeprotocol.GetEpoch(c.state.Number())}
+		unregistered := &pb.Unregistered{ByRecovery: stream.incarnation < c.state.Catalog().EpochStart()}
 		c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Unregistered{Unregistered: unregistered}})
 	}
 }
@@ -219,7 +213,7 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 	c.renewMemberLeases()
-	batch, position, proof := c.findAcknowledgedBatch(barrier), c.getPosition(), c.buildArchiveProof(barrier)
+	batch, position, proof := c.findAcknowledgedBatch(barrier), c.getPosition(), c.buildRevocationProof()
 	for _, stream := range c.workers.All() {
 		if !stream.isSynchronized {
 			c.synchronizeWorker(stream)
@@ -229,9 +223,8 @@ func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 		}
 		heartbeat := &pb.Heartbeat{Number: c.state.Number(), Challenge: barrier.GetChallenge()}
 		heartbeat.ReportNow = barrier.GetFirstOfTerm() || barrier.GetRequestsVotes() && c.committee.memberLeases[stream.name] != 0
-		// A proof of this epoch would replace the worker's evidence.
-		if c.findProvenRollback(stream.evidence.proof) == 0 {
-			heartbeat.ArchivedSequence, heartbeat.ArchiveProof = c.tagSequence(proof.GetSequence()), proof
+		if heartbeat.SignedPosition = c.offerPosition(&stream.streamHeader); heartbeat.SignedPosition != nil {
+			heartbeat.ArchiveProof = proof
 		}
 		if stream.hasRoute {
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)

@@ -123,6 +123,9 @@ func (s *Server) recordFailure(version uint64, err error) {
 func (s *Server) serveRequest(response *response, decoded workerapi.Request) error {
 	request := response.request
 	s.counters.requests.Add(1)
+	if request.Header[workerapi.ExpiredLeaseField] != nil {
+		return newStatusError(http.StatusGone, "the gateway's snapshot is older than grace_window: upgrade the gateway")
+	}
 	if s.config.GetCaller != nil {
 		response.caller = s.config.GetCaller(request)
 	}

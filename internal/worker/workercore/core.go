@@ -30,8 +30,6 @@ type Config struct {
 	Number    uint64
 	// RevokedNodes is the last result of GetRevokedNodes.
 	RevokedNodes []string
-	// ArchivedSequence is the last result of GetArchivedSequence.
-	ArchivedSequence uint64
 	// ArchiveProof is the last result of GetArchiveProof.
 	ArchiveProof *pb.ArchiveProof
 	// Position is the last result of GetPosition.
@@ -88,13 +86,11 @@ type Core struct {
 	clusterID string
 	// highestNumber never decreases, even across sessions.
 	highestNumber uint64
-	// archivedSequence and storedArchivedSequence are those of pb.WorkerReport.
-	archivedSequence, storedArchivedSequence uint64
-	archiveProof                             *pb.ArchiveProof
-	position                                 positionState
-	stream                                   streamState
-	session                                  sessionState
-	witness                                  witnessState
+	archiveProof  *pb.ArchiveProof
+	position      positionState
+	stream        streamState
+	session       sessionState
+	witness       witnessState
 	// registerAt is when the next session starts, or Never.
 	registerAt time.Duration
 	// evictionCount is the number of Unregistered updates in quick succession.
@@ -168,20 +164,19 @@ func New(config Config, output Output, now time.Duration) *Core {
 		highestNumber:    config.Number,
 		revokedNodes:     config.RevokedNodes,
 
-		storedArchivedSequence: config.ArchivedSequence,
-		archiveProof:           config.ArchiveProof,
-		position:               positionState{received: config.Position, stored: config.Position},
-		witness:                resumeWitness(config.Witness, now),
-		replicas:               make(map[uint64]replica, len(config.Copies)),
-		referenceCounts:        map[sharedFile]int32{},
-		downloads:              map[uint64]*download{},
-		budget:                 budget{startedAt: now},
-		contents:               contentIndex{keys: make([]contentKey, 0, len(config.Copies)), revision: 1},
-		originDelays:           map[string]sourceDelays{},
-		errorSizes:             map[sourceKey]int64{},
-		requestRates:           map[sourceKey]requestRate{},
-		slowUntil:              map[sourceKey]time.Duration{},
-		scheduleAt:             timeline.Never,
+		archiveProof:    config.ArchiveProof,
+		position:        positionState{received: config.Position, stored: config.Position},
+		witness:         resumeWitness(config.Witness, now),
+		replicas:        make(map[uint64]replica, len(config.Copies)),
+		referenceCounts: map[sharedFile]int32{},
+		downloads:       map[uint64]*download{},
+		budget:          budget{startedAt: now},
+		contents:        contentIndex{keys: make([]contentKey, 0, len(config.Copies)), revision: 1},
+		originDelays:    map[string]sourceDelays{},
+		errorSizes:      map[sourceKey]int64{},
+		requestRates:    map[sourceKey]requestRate{},
+		slowUntil:       map[sourceKey]time.Duration{},
+		scheduleAt:      timeline.Never,
 	}
 	c.reporter.phase = c.random.Float64()
 	for _, partial := range config.Partials {

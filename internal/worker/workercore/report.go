@@ -113,23 +113,19 @@ func (c *Core) sendReport(now time.Duration) {
 	c.updateBusyTime(now)
 	c.session.sequence++
 	report := &pb.WorkerReport{
-		Session:          c.session.id,
-		Incarnation:      c.session.incarnation,
-		Sequence:         c.session.sequence,
-		Applied:          c.session.applied,
-		ReceivedBytes:    c.session.receivedBytes,
-		BusyNanoseconds:  int64(c.session.busyTime),
-		ArchivedSequence: c.archivedSequence,
-		Witness:          c.witness.buildReport(c.getEpoch(), now),
-		SignedPosition:   c.position.stored,
-		BuildRate:        c.builds.getRate(),
-		Leaving:          c.leaving,
-		DiskError:        c.diskError,
-		PeerFaults:       c.listPeerFaults(now),
-		SuspectObjects:   c.reporter.listSuspectObjects(now),
-	}
-	if c.archivedSequence == 0 {
-		report.StoredArchivedSequence = c.storedArchivedSequence
+		Session:         c.session.id,
+		Incarnation:     c.session.incarnation,
+		Sequence:        c.session.sequence,
+		Applied:         c.session.applied,
+		ReceivedBytes:   c.session.receivedBytes,
+		BusyNanoseconds: int64(c.session.busyTime),
+		Witness:         c.witness.buildReport(c.getEpoch(), now),
+		SignedPosition:  c.position.stored,
+		BuildRate:       c.builds.getRate(),
+		Leaving:         c.leaving,
+		DiskError:       c.diskError,
+		PeerFaults:      c.listPeerFaults(now),
+		SuspectObjects:  c.reporter.listSuspectObjects(now),
 	}
 	if c.session.incarnation == 0 {
 		report.Spec = c.spec

@@ -1,7 +1,6 @@
 package workercore
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -101,10 +100,5 @@ func (c *Core) ListReplicas() []ReplicaStatus {
 	return statuses
 }
 
-// GetArchiveProof returns the highest that a scheduler has sent, or nil.
+// GetArchiveProof returns the last that a scheduler has sent, or nil.
 func (c *Core) GetArchiveProof() *pb.ArchiveProof { return c.archiveProof }
-
-// GetArchivedSequence returns the last catalog sequence that a scheduler has announced as archived.
-func (c *Core) GetArchivedSequence() uint64 {
-	return cmp.Or(c.archivedSequence, c.storedArchivedSequence)
-}

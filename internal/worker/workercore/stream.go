@@ -1,7 +1,6 @@
 package workercore
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -113,7 +112,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 
 // changeCluster follows a restore into the empty schedulers that this worker had joined.
 func (c *Core) changeCluster(clusterID string, now time.Duration) {
-	c.clusterID, c.highestNumber, c.archivedSequence, c.storedArchivedSequence = clusterID, 0, 0, 0
+	c.clusterID, c.highestNumber = clusterID, 0
 	c.hasCommittedSettings, c.revokedNodes, c.witness, c.archiveProof = false, nil, witnessState{}, nil
 	c.position = positionState{}
 	c.output.SaveCluster(clusterID, 0)
@@ -133,7 +132,6 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 		return err
 	}
 	c.stream.inContact, c.stream.timeoutCount = true, 0
-	c.archivedSequence = cmp.Or(heartbeat.ArchivedSequence, c.archivedSequence)
 	c.receivePosition(heartbeat)
 	c.witness.receiveHeartbeat(heartbeat, c.settings.WitnessLease())
 	c.extendContact(now)

@@ -3043,7 +3043,9 @@ type GetStatusResponse struct {
 	// so chunks_below_floor and unavailable_chunks may be too low.
 	CountingChunks bool `protobuf:"varint,230,opt,name=counting_chunks,json=countingChunks,proto3" json:"counting_chunks,omitempty"`
 	// The 20 that are read most, in that order.
-	HotChunks     []*HotChunk `protobuf:"bytes,60,rep,name=hot_chunks,json=hotChunks,proto3" json:"hot_chunks,omitempty"`
+	HotChunks []*HotChunk `protobuf:"bytes,60,rep,name=hot_chunks,json=hotChunks,proto3" json:"hot_chunks,omitempty"`
+	// The number of recoveries, fills and accepted losses in this history.
+	RecoveryCount uint32 `protobuf:"varint,710,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3412,6 +3414,13 @@ func (x *GetStatusResponse) GetHotChunks() []*HotChunk {
 		return x.HotChunks
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetRecoveryCount() uint32 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
 }
 
 type PartsStatus struct {
@@ -5575,7 +5584,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xa1\x10\n" +
+	"\x10GetStatusRequest\"\xc9\x10\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -5630,7 +5639,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x12refused_cluster_id\x18\xdd\x01 \x01(\tR\x10refusedClusterId\x12(\n" +
 	"\x0fcounting_chunks\x18\xe6\x01 \x01(\bR\x0ecountingChunks\x126\n" +
 	"\n" +
-	"hot_chunks\x18< \x03(\v2\x17.chunksched.v1.HotChunkR\thotChunksJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\x92\x01\n" +
+	"hot_chunks\x18< \x03(\v2\x17.chunksched.v1.HotChunkR\thotChunks\x12&\n" +
+	"\x0erecovery_count\x18\xc6\x05 \x01(\rR\rrecoveryCountJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\x92\x01\n" +
 	"\vPartsStatus\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x12!\n" +
 	"\fsplit_chunks\x18\x03 \x01(\x03R\vsplitChunks\x12\x1d\n" +

@@ -209,6 +209,8 @@ type CatalogEffect struct {
 	//	*CatalogEffect_SetExtendedLeaseNames
 	//	*CatalogEffect_RecordNodeReport
 	//	*CatalogEffect_ReserveGeneration
+	//	*CatalogEffect_ConfirmRecovery
+	//	*CatalogEffect_RecordLostPosition
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
 	Call          *Call `protobuf:"bytes,30,opt,name=call,proto3" json:"call,omitempty"`
@@ -622,6 +624,24 @@ func (x *CatalogEffect) GetReserveGeneration() bool {
 	return false
 }
 
+func (x *CatalogEffect) GetConfirmRecovery() bool {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_ConfirmRecovery); ok {
+			return x.ConfirmRecovery
+		}
+	}
+	return false
+}
+
+func (x *CatalogEffect) GetRecordLostPosition() *Position {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_RecordLostPosition); ok {
+			return x.RecordLostPosition
+		}
+	}
+	return nil
+}
+
 func (x *CatalogEffect) GetCall() *Call {
 	if x != nil {
 		return x.Call
@@ -820,6 +840,16 @@ type CatalogEffect_ReserveGeneration struct {
 	ReserveGeneration bool `protobuf:"varint,700,opt,name=reserve_generation,json=reserveGeneration,proto3,oneof"`
 }
 
+type CatalogEffect_ConfirmRecovery struct {
+	// Sets RecoveryState.confirmed_sequence.
+	ConfirmRecovery bool `protobuf:"varint,710,opt,name=confirm_recovery,json=confirmRecovery,proto3,oneof"`
+}
+
+type CatalogEffect_RecordLostPosition struct {
+	// Adds to RecoveryState.lost_positions.
+	RecordLostPosition *Position `protobuf:"bytes,711,opt,name=record_lost_position,json=recordLostPosition,proto3,oneof"`
+}
+
 func (*CatalogEffect_Initialize) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CreateDataset) isCatalogEffect_Effect() {}
@@ -901,6 +931,10 @@ func (*CatalogEffect_SetExtendedLeaseNames) isCatalogEffect_Effect() {}
 func (*CatalogEffect_RecordNodeReport) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_ReserveGeneration) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_ConfirmRecovery) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_RecordLostPosition) isCatalogEffect_Effect() {}
 
 // Call identifies an API call across its attempts.
 type Call struct {
@@ -2318,6 +2352,7 @@ type CatalogHeader struct {
 	ServedBatches []*ServedBatch `protobuf:"bytes,522,rep,name=served_batches,json=servedBatches,proto3" json:"served_batches,omitempty"`
 	// Set from command version 6 on.
 	History       *CatalogHistory `protobuf:"bytes,700,opt,name=history,proto3" json:"history,omitempty"`
+	Recovery      *RecoveryState  `protobuf:"bytes,710,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2520,6 +2555,86 @@ func (x *CatalogHeader) GetHistory() *CatalogHistory {
 	return nil
 }
 
+func (x *CatalogHeader) GetRecovery() *RecoveryState {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// RecoveryState describes the seals since the end of the last recovery.
+type RecoveryState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The record from which the leader may acknowledge calls, because it has heard the nodes since the last seal. Or zero.
+	ConfirmedSequence uint64 `protobuf:"varint,1,opt,name=confirmed_sequence,json=confirmedSequence,proto3" json:"confirmed_sequence,omitempty"`
+	// The last archived record before the unconfirmed seals. Nodes get it until confirmed_sequence is archived.
+	ConfirmedPosition *Position `protobuf:"bytes,2,opt,name=confirmed_position,json=confirmedPosition,proto3" json:"confirmed_position,omitempty"`
+	// One of those seals has loaded the archive alone.
+	LacksDiskPosition bool `protobuf:"varint,3,opt,name=lacks_disk_position,json=lacksDiskPosition,proto3" json:"lacks_disk_position,omitempty"`
+	// The highest of each lineage that this history lacks, until that loss is accepted.
+	LostPositions []*Position `protobuf:"bytes,4,rep,name=lost_positions,json=lostPositions,proto3" json:"lost_positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryState) Reset() {
+	*x = RecoveryState{}
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryState) ProtoMessage() {}
+
+func (x *RecoveryState) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
+func (*RecoveryState) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RecoveryState) GetConfirmedSequence() uint64 {
+	if x != nil {
+		return x.ConfirmedSequence
+	}
+	return 0
+}
+
+func (x *RecoveryState) GetConfirmedPosition() *Position {
+	if x != nil {
+		return x.ConfirmedPosition
+	}
+	return nil
+}
+
+func (x *RecoveryState) GetLacksDiskPosition() bool {
+	if x != nil {
+		return x.LacksDiskPosition
+	}
+	return false
+}
+
+func (x *RecoveryState) GetLostPositions() []*Position {
+	if x != nil {
+		return x.LostPositions
+	}
+	return nil
+}
+
 // CatalogHistory is a generation.History and its generation.Anchor.
 type CatalogHistory struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -2543,7 +2658,7 @@ type CatalogHistory struct {
 
 func (x *CatalogHistory) Reset() {
 	*x = CatalogHistory{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2670,7 @@ func (x *CatalogHistory) String() string {
 func (*CatalogHistory) ProtoMessage() {}
 
 func (x *CatalogHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[21]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2683,7 @@ func (x *CatalogHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHistory.ProtoReflect.Descriptor instead.
 func (*CatalogHistory) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CatalogHistory) GetSeals() []*CatalogSeal {
@@ -2648,7 +2763,7 @@ type CatalogSeal struct {
 
 func (x *CatalogSeal) Reset() {
 	*x = CatalogSeal{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2775,7 @@ func (x *CatalogSeal) String() string {
 func (*CatalogSeal) ProtoMessage() {}
 
 func (x *CatalogSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[22]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2788,7 @@ func (x *CatalogSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogSeal.ProtoReflect.Descriptor instead.
 func (*CatalogSeal) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CatalogSeal) GetId() uint64 {
@@ -2722,7 +2837,7 @@ type LostHistory struct {
 
 func (x *LostHistory) Reset() {
 	*x = LostHistory{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2849,7 @@ func (x *LostHistory) String() string {
 func (*LostHistory) ProtoMessage() {}
 
 func (x *LostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2862,7 @@ func (x *LostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostHistory.ProtoReflect.Descriptor instead.
 func (*LostHistory) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LostHistory) GetLastKnownNumber() uint64 {
@@ -2780,7 +2895,7 @@ type EpochEnd struct {
 
 func (x *EpochEnd) Reset() {
 	*x = EpochEnd{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2907,7 @@ func (x *EpochEnd) String() string {
 func (*EpochEnd) ProtoMessage() {}
 
 func (x *EpochEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2920,7 @@ func (x *EpochEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
 func (*EpochEnd) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EpochEnd) GetEpochStart() uint64 {
@@ -2871,7 +2986,7 @@ type CatalogDataset struct {
 
 func (x *CatalogDataset) Reset() {
 	*x = CatalogDataset{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2998,7 @@ func (x *CatalogDataset) String() string {
 func (*CatalogDataset) ProtoMessage() {}
 
 func (x *CatalogDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3011,7 @@ func (x *CatalogDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDataset.ProtoReflect.Descriptor instead.
 func (*CatalogDataset) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CatalogDataset) GetId() uint64 {
@@ -2988,7 +3103,7 @@ type WriterRange struct {
 
 func (x *WriterRange) Reset() {
 	*x = WriterRange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3115,7 @@ func (x *WriterRange) String() string {
 func (*WriterRange) ProtoMessage() {}
 
 func (x *WriterRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3128,7 @@ func (x *WriterRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterRange.ProtoReflect.Descriptor instead.
 func (*WriterRange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WriterRange) GetStart() int64 {
@@ -3075,7 +3190,7 @@ type CatalogVersion struct {
 
 func (x *CatalogVersion) Reset() {
 	*x = CatalogVersion{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3202,7 @@ func (x *CatalogVersion) String() string {
 func (*CatalogVersion) ProtoMessage() {}
 
 func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3215,7 @@ func (x *CatalogVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogVersion.ProtoReflect.Descriptor instead.
 func (*CatalogVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CatalogVersion) GetId() uint64 {
@@ -3287,7 +3402,7 @@ type VersionDetails struct {
 
 func (x *VersionDetails) Reset() {
 	*x = VersionDetails{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3414,7 @@ func (x *VersionDetails) String() string {
 func (*VersionDetails) ProtoMessage() {}
 
 func (x *VersionDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3427,7 @@ func (x *VersionDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDetails.ProtoReflect.Descriptor instead.
 func (*VersionDetails) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VersionDetails) GetParent() uint64 {
@@ -3386,7 +3501,7 @@ type DeletedRange struct {
 
 func (x *DeletedRange) Reset() {
 	*x = DeletedRange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3513,7 @@ func (x *DeletedRange) String() string {
 func (*DeletedRange) ProtoMessage() {}
 
 func (x *DeletedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3526,7 @@ func (x *DeletedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedRange.ProtoReflect.Descriptor instead.
 func (*DeletedRange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeletedRange) GetDataset() uint64 {
@@ -3492,7 +3607,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3619,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3632,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CatalogChange) GetId() uint64 {
@@ -3703,7 +3818,7 @@ type EndedChange struct {
 
 func (x *EndedChange) Reset() {
 	*x = EndedChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3830,7 @@ func (x *EndedChange) String() string {
 func (*EndedChange) ProtoMessage() {}
 
 func (x *EndedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3843,7 @@ func (x *EndedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedChange.ProtoReflect.Descriptor instead.
 func (*EndedChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EndedChange) GetStatus() *Change {
@@ -3771,7 +3886,7 @@ type StampedKeys struct {
 
 func (x *StampedKeys) Reset() {
 	*x = StampedKeys{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3898,7 @@ func (x *StampedKeys) String() string {
 func (*StampedKeys) ProtoMessage() {}
 
 func (x *StampedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3911,7 @@ func (x *StampedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampedKeys.ProtoReflect.Descriptor instead.
 func (*StampedKeys) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StampedKeys) GetRanges() []*KeyRange {
@@ -3824,7 +3939,7 @@ type RevertContents struct {
 
 func (x *RevertContents) Reset() {
 	*x = RevertContents{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +3951,7 @@ func (x *RevertContents) String() string {
 func (*RevertContents) ProtoMessage() {}
 
 func (x *RevertContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[33]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +3964,7 @@ func (x *RevertContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertContents.ProtoReflect.Descriptor instead.
 func (*RevertContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevertContents) GetAdded() []*KeyRange {
@@ -3879,7 +3994,7 @@ type IdempotencyReceipt struct {
 
 func (x *IdempotencyReceipt) Reset() {
 	*x = IdempotencyReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4006,7 @@ func (x *IdempotencyReceipt) String() string {
 func (*IdempotencyReceipt) ProtoMessage() {}
 
 func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[34]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4019,7 @@ func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyReceipt.ProtoReflect.Descriptor instead.
 func (*IdempotencyReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *IdempotencyReceipt) GetKeyHigh() uint64 {
@@ -3947,7 +4062,7 @@ type CallReceipt struct {
 
 func (x *CallReceipt) Reset() {
 	*x = CallReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4074,7 @@ func (x *CallReceipt) String() string {
 func (*CallReceipt) ProtoMessage() {}
 
 func (x *CallReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[35]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4087,7 @@ func (x *CallReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReceipt.ProtoReflect.Descriptor instead.
 func (*CallReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CallReceipt) GetCall() *Call {
@@ -4007,7 +4122,7 @@ type CatalogUpload struct {
 
 func (x *CatalogUpload) Reset() {
 	*x = CatalogUpload{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[36]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4134,7 @@ func (x *CatalogUpload) String() string {
 func (*CatalogUpload) ProtoMessage() {}
 
 func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[36]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4147,7 @@ func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogUpload.ProtoReflect.Descriptor instead.
 func (*CatalogUpload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CatalogUpload) GetUrl() string {
@@ -4094,7 +4209,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[37]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4221,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[37]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4234,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Roster) GetNames() []string {
@@ -4169,7 +4284,7 @@ type UpdateRoster struct {
 
 func (x *UpdateRoster) Reset() {
 	*x = UpdateRoster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[38]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4181,7 +4296,7 @@ func (x *UpdateRoster) String() string {
 func (*UpdateRoster) ProtoMessage() {}
 
 func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[38]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4194,7 +4309,7 @@ func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRoster.ProtoReflect.Descriptor instead.
 func (*UpdateRoster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UpdateRoster) GetAdded() []string {
@@ -4238,7 +4353,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
-	"generation\"\x8d\x13\n" +
+	"generation\"\x89\x14\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -4289,7 +4404,9 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x0frecord_rollback\x18\xb1\x04 \x01(\x04H\x00R\x0erecordRollback\x12S\n" +
 	"\x18set_extended_lease_names\x18\xb2\x04 \x01(\v2\x17.chunksched.v1.NameListH\x00R\x15setExtendedLeaseNames\x12/\n" +
 	"\x12record_node_report\x18\xec\x04 \x01(\bH\x00R\x10recordNodeReport\x120\n" +
-	"\x12reserve_generation\x18\xbc\x05 \x01(\bH\x00R\x11reserveGeneration\x12'\n" +
+	"\x12reserve_generation\x18\xbc\x05 \x01(\bH\x00R\x11reserveGeneration\x12,\n" +
+	"\x10confirm_recovery\x18\xc6\x05 \x01(\bH\x00R\x0fconfirmRecovery\x12L\n" +
+	"\x14record_lost_position\x18\xc7\x05 \x01(\v2\x17.chunksched.v1.PositionH\x00R\x12recordLostPosition\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
@@ -4392,7 +4509,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"invitation\x12C\n" +
 	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccount\x120\n" +
 	"\x06writer\x18\xd2\x01 \x01(\v2\x15.chunksched.v1.WriterH\x00R\x06writerB\b\n" +
-	"\x06record\"\xd3\b\n" +
+	"\x06record\"\x8e\t\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -4425,7 +4542,13 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\vcommit_ages\x18\x89\x04 \x01(\v2\x19.chunksched.v1.CommitAgesR\n" +
 	"commitAges\x12B\n" +
 	"\x0eserved_batches\x18\x8a\x04 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x128\n" +
-	"\ahistory\x18\xbc\x05 \x01(\v2\x1d.chunksched.v1.CatalogHistoryR\ahistory\"\xb9\x03\n" +
+	"\ahistory\x18\xbc\x05 \x01(\v2\x1d.chunksched.v1.CatalogHistoryR\ahistory\x129\n" +
+	"\brecovery\x18\xc6\x05 \x01(\v2\x1c.chunksched.v1.RecoveryStateR\brecovery\"\xf6\x01\n" +
+	"\rRecoveryState\x12-\n" +
+	"\x12confirmed_sequence\x18\x01 \x01(\x04R\x11confirmedSequence\x12F\n" +
+	"\x12confirmed_position\x18\x02 \x01(\v2\x17.chunksched.v1.PositionR\x11confirmedPosition\x12.\n" +
+	"\x13lacks_disk_position\x18\x03 \x01(\bR\x11lacksDiskPosition\x12>\n" +
+	"\x0elost_positions\x18\x04 \x03(\v2\x17.chunksched.v1.PositionR\rlostPositions\"\xb9\x03\n" +
 	"\x0eCatalogHistory\x120\n" +
 	"\x05seals\x18\x01 \x03(\v2\x1a.chunksched.v1.CatalogSealR\x05seals\x124\n" +
 	"\x16superseded_lineage_ids\x18\x02 \x03(\x06R\x14supersededLineageIds\x12\x16\n" +
@@ -4626,7 +4749,7 @@ func file_chunksched_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(RootSource)(0),                 // 0: chunksched.v1.RootSource
 	(*CatalogRecord)(nil),           // 1: chunksched.v1.CatalogRecord
@@ -4650,58 +4773,60 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*CommitAges)(nil),              // 19: chunksched.v1.CommitAges
 	(*CatalogCheckpointRecord)(nil), // 20: chunksched.v1.CatalogCheckpointRecord
 	(*CatalogHeader)(nil),           // 21: chunksched.v1.CatalogHeader
-	(*CatalogHistory)(nil),          // 22: chunksched.v1.CatalogHistory
-	(*CatalogSeal)(nil),             // 23: chunksched.v1.CatalogSeal
-	(*LostHistory)(nil),             // 24: chunksched.v1.LostHistory
-	(*EpochEnd)(nil),                // 25: chunksched.v1.EpochEnd
-	(*CatalogDataset)(nil),          // 26: chunksched.v1.CatalogDataset
-	(*WriterRange)(nil),             // 27: chunksched.v1.WriterRange
-	(*CatalogVersion)(nil),          // 28: chunksched.v1.CatalogVersion
-	(*VersionDetails)(nil),          // 29: chunksched.v1.VersionDetails
-	(*DeletedRange)(nil),            // 30: chunksched.v1.DeletedRange
-	(*CatalogChange)(nil),           // 31: chunksched.v1.CatalogChange
-	(*EndedChange)(nil),             // 32: chunksched.v1.EndedChange
-	(*StampedKeys)(nil),             // 33: chunksched.v1.StampedKeys
-	(*RevertContents)(nil),          // 34: chunksched.v1.RevertContents
-	(*IdempotencyReceipt)(nil),      // 35: chunksched.v1.IdempotencyReceipt
-	(*CallReceipt)(nil),             // 36: chunksched.v1.CallReceipt
-	(*CatalogUpload)(nil),           // 37: chunksched.v1.CatalogUpload
-	(*Roster)(nil),                  // 38: chunksched.v1.Roster
-	(*UpdateRoster)(nil),            // 39: chunksched.v1.UpdateRoster
-	(*Dataset)(nil),                 // 40: chunksched.v1.Dataset
-	(*AcceptSchema)(nil),            // 41: chunksched.v1.AcceptSchema
-	(*Settings)(nil),                // 42: chunksched.v1.Settings
-	(*Invitation)(nil),              // 43: chunksched.v1.Invitation
-	(*ClaimInvitation)(nil),         // 44: chunksched.v1.ClaimInvitation
-	(*RecordUsage)(nil),             // 45: chunksched.v1.RecordUsage
-	(*Conflict)(nil),                // 46: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 47: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 48: chunksched.v1.ObjectState
-	(*UsageAccount)(nil),            // 49: chunksched.v1.UsageAccount
-	(*Writer)(nil),                  // 50: chunksched.v1.Writer
-	(*ServedBatch)(nil),             // 51: chunksched.v1.ServedBatch
-	(*Patch)(nil),                   // 52: chunksched.v1.Patch
-	(*TableSummary)(nil),            // 53: chunksched.v1.TableSummary
-	(*PartClaims)(nil),              // 54: chunksched.v1.PartClaims
-	(ChangePriority)(0),             // 55: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 56: chunksched.v1.KeyRange
-	(*WriterCall)(nil),              // 57: chunksched.v1.WriterCall
-	(*Change)(nil),                  // 58: chunksched.v1.Change
-	(*WorkerContact)(nil),           // 59: chunksched.v1.WorkerContact
+	(*RecoveryState)(nil),           // 22: chunksched.v1.RecoveryState
+	(*CatalogHistory)(nil),          // 23: chunksched.v1.CatalogHistory
+	(*CatalogSeal)(nil),             // 24: chunksched.v1.CatalogSeal
+	(*LostHistory)(nil),             // 25: chunksched.v1.LostHistory
+	(*EpochEnd)(nil),                // 26: chunksched.v1.EpochEnd
+	(*CatalogDataset)(nil),          // 27: chunksched.v1.CatalogDataset
+	(*WriterRange)(nil),             // 28: chunksched.v1.WriterRange
+	(*CatalogVersion)(nil),          // 29: chunksched.v1.CatalogVersion
+	(*VersionDetails)(nil),          // 30: chunksched.v1.VersionDetails
+	(*DeletedRange)(nil),            // 31: chunksched.v1.DeletedRange
+	(*CatalogChange)(nil),           // 32: chunksched.v1.CatalogChange
+	(*EndedChange)(nil),             // 33: chunksched.v1.EndedChange
+	(*StampedKeys)(nil),             // 34: chunksched.v1.StampedKeys
+	(*RevertContents)(nil),          // 35: chunksched.v1.RevertContents
+	(*IdempotencyReceipt)(nil),      // 36: chunksched.v1.IdempotencyReceipt
+	(*CallReceipt)(nil),             // 37: chunksched.v1.CallReceipt
+	(*CatalogUpload)(nil),           // 38: chunksched.v1.CatalogUpload
+	(*Roster)(nil),                  // 39: chunksched.v1.Roster
+	(*UpdateRoster)(nil),            // 40: chunksched.v1.UpdateRoster
+	(*Dataset)(nil),                 // 41: chunksched.v1.Dataset
+	(*AcceptSchema)(nil),            // 42: chunksched.v1.AcceptSchema
+	(*Settings)(nil),                // 43: chunksched.v1.Settings
+	(*Invitation)(nil),              // 44: chunksched.v1.Invitation
+	(*ClaimInvitation)(nil),         // 45: chunksched.v1.ClaimInvitation
+	(*RecordUsage)(nil),             // 46: chunksched.v1.RecordUsage
+	(*Position)(nil),                // 47: chunksched.v1.Position
+	(*Conflict)(nil),                // 48: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 49: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 50: chunksched.v1.ObjectState
+	(*UsageAccount)(nil),            // 51: chunksched.v1.UsageAccount
+	(*Writer)(nil),                  // 52: chunksched.v1.Writer
+	(*ServedBatch)(nil),             // 53: chunksched.v1.ServedBatch
+	(*Patch)(nil),                   // 54: chunksched.v1.Patch
+	(*TableSummary)(nil),            // 55: chunksched.v1.TableSummary
+	(*PartClaims)(nil),              // 56: chunksched.v1.PartClaims
+	(ChangePriority)(0),             // 57: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 58: chunksched.v1.KeyRange
+	(*WriterCall)(nil),              // 59: chunksched.v1.WriterCall
+	(*Change)(nil),                  // 60: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 61: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
 	5,  // 1: chunksched.v1.CatalogEffect.initialize:type_name -> chunksched.v1.Initialize
-	40, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
-	40, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
+	41, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
+	41, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
 	7,  // 4: chunksched.v1.CatalogEffect.delete_dataset:type_name -> chunksched.v1.DeleteDataset
 	12, // 5: chunksched.v1.CatalogEffect.submit_change:type_name -> chunksched.v1.SubmitChange
 	9,  // 6: chunksched.v1.CatalogEffect.cancel_change:type_name -> chunksched.v1.CancelChange
 	13, // 7: chunksched.v1.CatalogEffect.fail_change:type_name -> chunksched.v1.FailChange
 	14, // 8: chunksched.v1.CatalogEffect.set_root:type_name -> chunksched.v1.SetRoot
-	41, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
+	42, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
 	15, // 10: chunksched.v1.CatalogEffect.set_object_state:type_name -> chunksched.v1.SetObjectState
-	42, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
+	43, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
 	11, // 12: chunksched.v1.CatalogEffect.revoke_node:type_name -> chunksched.v1.RevokeNode
 	10, // 13: chunksched.v1.CatalogEffect.set_draining:type_name -> chunksched.v1.SetDraining
 	16, // 14: chunksched.v1.CatalogEffect.add_upload:type_name -> chunksched.v1.AddUpload
@@ -4709,69 +4834,73 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	6,  // 16: chunksched.v1.CatalogEffect.forget_uploads:type_name -> chunksched.v1.NameList
 	4,  // 17: chunksched.v1.CatalogEffect.record_outcome:type_name -> chunksched.v1.CallOutcome
 	17, // 18: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
-	39, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
+	40, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
 	18, // 20: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
-	43, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
-	44, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
-	45, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
+	44, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
+	45, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
+	46, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
 	19, // 24: chunksched.v1.CatalogEffect.record_commit_ages:type_name -> chunksched.v1.CommitAges
 	6,  // 25: chunksched.v1.CatalogEffect.set_extended_lease_names:type_name -> chunksched.v1.NameList
-	3,  // 26: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	46, // 27: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	42, // 28: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	31, // 29: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
-	28, // 30: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	47, // 31: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	35, // 32: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	47, // 33: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	48, // 34: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
-	21, // 35: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
-	26, // 36: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
-	28, // 37: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	30, // 38: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	31, // 39: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	35, // 40: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	36, // 41: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	37, // 42: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	43, // 43: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
-	49, // 44: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
-	50, // 45: chunksched.v1.CatalogCheckpointRecord.writer:type_name -> chunksched.v1.Writer
-	42, // 46: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	38, // 47: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
-	17, // 48: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
-	24, // 49: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	25, // 50: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
-	19, // 51: chunksched.v1.CatalogHeader.commit_ages:type_name -> chunksched.v1.CommitAges
-	51, // 52: chunksched.v1.CatalogHeader.served_batches:type_name -> chunksched.v1.ServedBatch
-	22, // 53: chunksched.v1.CatalogHeader.history:type_name -> chunksched.v1.CatalogHistory
-	23, // 54: chunksched.v1.CatalogHistory.seals:type_name -> chunksched.v1.CatalogSeal
-	40, // 55: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	27, // 56: chunksched.v1.CatalogDataset.writer_ranges:type_name -> chunksched.v1.WriterRange
-	47, // 57: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 58: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	52, // 59: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	48, // 60: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	29, // 61: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
-	53, // 62: chunksched.v1.CatalogVersion.tables:type_name -> chunksched.v1.TableSummary
-	28, // 63: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
-	54, // 64: chunksched.v1.VersionDetails.part_claims:type_name -> chunksched.v1.PartClaims
-	55, // 65: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	56, // 66: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	56, // 67: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	57, // 68: chunksched.v1.CatalogChange.writer:type_name -> chunksched.v1.WriterCall
-	58, // 69: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	56, // 70: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
-	56, // 71: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	28, // 72: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 73: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 74: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	59, // 75: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	59, // 76: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	47, // 26: chunksched.v1.CatalogEffect.record_lost_position:type_name -> chunksched.v1.Position
+	3,  // 27: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
+	48, // 28: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	43, // 29: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	32, // 30: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	29, // 31: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
+	49, // 32: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	36, // 33: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	49, // 34: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	50, // 35: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	21, // 36: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
+	27, // 37: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
+	29, // 38: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
+	31, // 39: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	32, // 40: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	36, // 41: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	37, // 42: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	38, // 43: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	44, // 44: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
+	51, // 45: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
+	52, // 46: chunksched.v1.CatalogCheckpointRecord.writer:type_name -> chunksched.v1.Writer
+	43, // 47: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	39, // 48: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	17, // 49: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
+	25, // 50: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
+	26, // 51: chunksched.v1.CatalogHeader.epoch_ends:type_name -> chunksched.v1.EpochEnd
+	19, // 52: chunksched.v1.CatalogHeader.commit_ages:type_name -> chunksched.v1.CommitAges
+	53, // 53: chunksched.v1.CatalogHeader.served_batches:type_name -> chunksched.v1.ServedBatch
+	23, // 54: chunksched.v1.CatalogHeader.history:type_name -> chunksched.v1.CatalogHistory
+	22, // 55: chunksched.v1.CatalogHeader.recovery:type_name -> chunksched.v1.RecoveryState
+	47, // 56: chunksched.v1.RecoveryState.confirmed_position:type_name -> chunksched.v1.Position
+	47, // 57: chunksched.v1.RecoveryState.lost_positions:type_name -> chunksched.v1.Position
+	24, // 58: chunksched.v1.CatalogHistory.seals:type_name -> chunksched.v1.CatalogSeal
+	41, // 59: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	28, // 60: chunksched.v1.CatalogDataset.writer_ranges:type_name -> chunksched.v1.WriterRange
+	49, // 61: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 62: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	54, // 63: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	50, // 64: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	30, // 65: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
+	55, // 66: chunksched.v1.CatalogVersion.tables:type_name -> chunksched.v1.TableSummary
+	29, // 67: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
+	56, // 68: chunksched.v1.VersionDetails.part_claims:type_name -> chunksched.v1.PartClaims
+	57, // 69: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	58, // 70: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	58, // 71: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	59, // 72: chunksched.v1.CatalogChange.writer:type_name -> chunksched.v1.WriterCall
+	60, // 73: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	58, // 74: chunksched.v1.StampedKeys.ranges:type_name -> chunksched.v1.KeyRange
+	58, // 75: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	29, // 76: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 77: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 78: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	61, // 79: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	61, // 80: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -4823,6 +4952,8 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_SetExtendedLeaseNames)(nil),
 		(*CatalogEffect_RecordNodeReport)(nil),
 		(*CatalogEffect_ReserveGeneration)(nil),
+		(*CatalogEffect_ConfirmRecovery)(nil),
+		(*CatalogEffect_RecordLostPosition)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_catalog_proto_msgTypes[19].OneofWrappers = []any{
@@ -4843,15 +4974,15 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogCheckpointRecord_UsageAccount)(nil),
 		(*CatalogCheckpointRecord_Writer)(nil),
 	}
-	file_chunksched_v1_catalog_proto_msgTypes[25].OneofWrappers = []any{}
-	file_chunksched_v1_catalog_proto_msgTypes[30].OneofWrappers = []any{}
+	file_chunksched_v1_catalog_proto_msgTypes[26].OneofWrappers = []any{}
+	file_chunksched_v1_catalog_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_catalog_proto_rawDesc), len(file_chunksched_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

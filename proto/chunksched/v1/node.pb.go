@@ -148,7 +148,7 @@ type Hello struct {
 	Offer *SnapshotOffer `protobuf:"bytes,170,opt,name=offer,proto3" json:"offer,omitempty"`
 	// Gateways only: it has no lease, and so refuses queries.
 	IsStale bool `protobuf:"varint,561,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
-	// Workers only: the highest one of a Heartbeat.
+	// Workers only: the last one of a Heartbeat.
 	ArchiveProof *ArchiveProof `protobuf:"bytes,171,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
 	// Workers only, with archive_proof: the names that the worker knows to be revoked, unless they exceed a report's limit for a list.
 	RevokedNodes []string `protobuf:"bytes,172,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
@@ -258,84 +258,8 @@ func (x *Hello) GetSignedPosition() []byte {
 	return nil
 }
 
-// Position is a generation.Position that a scheduler has authenticated.
-type Position struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LineageId     uint64                 `protobuf:"fixed64,1,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
-	SealId        uint64                 `protobuf:"fixed64,2,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
-	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Position) Reset() {
-	*x = Position{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Position) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Position) ProtoMessage() {}
-
-func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Position.ProtoReflect.Descriptor instead.
-func (*Position) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Position) GetLineageId() uint64 {
-	if x != nil {
-		return x.LineageId
-	}
-	return 0
-}
-
-func (x *Position) GetSealId() uint64 {
-	if x != nil {
-		return x.SealId
-	}
-	return 0
-}
-
-func (x *Position) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Position) GetHash() uint64 {
-	if x != nil {
-		return x.Hash
-	}
-	return 0
-}
-
-func (x *Position) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-// ArchiveProof shows how far the archive has been. Only a scheduler can create one, so a single worker can reveal a lost history.
+// ArchiveProof authenticates a worker's list of revocations. Only a scheduler can create one.
+// v0.5.0 also sets the fields of a position: epoch_start, sequence, number and loss_numbers.
 type ArchiveProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first number of the epoch. Proofs are ordered by it, and then by sequence.
@@ -355,7 +279,7 @@ type ArchiveProof struct {
 
 func (x *ArchiveProof) Reset() {
 	*x = ArchiveProof{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	mi := &file_chunksched_v1_node_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +291,7 @@ func (x *ArchiveProof) String() string {
 func (*ArchiveProof) ProtoMessage() {}
 
 func (x *ArchiveProof) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	mi := &file_chunksched_v1_node_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +304,7 @@ func (x *ArchiveProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveProof.ProtoReflect.Descriptor instead.
 func (*ArchiveProof) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ArchiveProof) GetEpochStart() uint64 {
@@ -439,7 +363,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[3]
+	mi := &file_chunksched_v1_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +375,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[3]
+	mi := &file_chunksched_v1_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +388,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SnapshotOffer) GetNumber() uint64 {
@@ -515,7 +439,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +451,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +464,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Welcome) GetProtocolVersion() uint32 {
@@ -624,7 +548,7 @@ type NumberRange struct {
 
 func (x *NumberRange) Reset() {
 	*x = NumberRange{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +560,7 @@ func (x *NumberRange) String() string {
 func (*NumberRange) ProtoMessage() {}
 
 func (x *NumberRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +573,7 @@ func (x *NumberRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NumberRange.ProtoReflect.Descriptor instead.
 func (*NumberRange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NumberRange) GetFirst() uint64 {
@@ -677,7 +601,7 @@ type SchedulerAddresses struct {
 
 func (x *SchedulerAddresses) Reset() {
 	*x = SchedulerAddresses{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +613,7 @@ func (x *SchedulerAddresses) String() string {
 func (*SchedulerAddresses) ProtoMessage() {}
 
 func (x *SchedulerAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +626,7 @@ func (x *SchedulerAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerAddresses.ProtoReflect.Descriptor instead.
 func (*SchedulerAddresses) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SchedulerAddresses) GetAddresses() []string {
@@ -723,10 +647,7 @@ type Heartbeat struct {
 	AcknowledgedSequence uint64 `protobuf:"varint,2,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// A new leader asks for a report without delay.
 	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
-	// The catalog sequence that the archive has reached. Zero during a recovery.
-	// The highest 24 bits identify the last accepted loss, from command version 5 on.
-	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
-	// Workers only, with archived_sequence.
+	// Workers only, with signed_position.
 	ArchiveProof *ArchiveProof `protobuf:"bytes,151,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
 	// Gateways only: the leader takes GatewayReport.failed_test_reads.
 	RequestsTestReads bool `protobuf:"varint,160,opt,name=requests_test_reads,json=requestsTestReads,proto3" json:"requests_test_reads,omitempty"`
@@ -745,7 +666,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +678,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +691,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Heartbeat) GetNumber() uint64 {
@@ -792,13 +713,6 @@ func (x *Heartbeat) GetReportNow() bool {
 		return x.ReportNow
 	}
 	return false
-}
-
-func (x *Heartbeat) GetArchivedSequence() uint64 {
-	if x != nil {
-		return x.ArchivedSequence
-	}
-	return 0
 }
 
 func (x *Heartbeat) GetArchiveProof() *ArchiveProof {
@@ -863,7 +777,7 @@ type CatalogPosition struct {
 
 func (x *CatalogPosition) Reset() {
 	*x = CatalogPosition{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +789,7 @@ func (x *CatalogPosition) String() string {
 func (*CatalogPosition) ProtoMessage() {}
 
 func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +802,7 @@ func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
 func (*CatalogPosition) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatalogPosition) GetEpoch() uint64 {
@@ -931,7 +845,7 @@ type WitnessReport struct {
 
 func (x *WitnessReport) Reset() {
 	*x = WitnessReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +857,7 @@ func (x *WitnessReport) String() string {
 func (*WitnessReport) ProtoMessage() {}
 
 func (x *WitnessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +870,7 @@ func (x *WitnessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
 func (*WitnessReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WitnessReport) GetPosition() *CatalogPosition {
@@ -1014,7 +928,7 @@ type WorkerMessage struct {
 
 func (x *WorkerMessage) Reset() {
 	*x = WorkerMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +940,7 @@ func (x *WorkerMessage) String() string {
 func (*WorkerMessage) ProtoMessage() {}
 
 func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +953,7 @@ func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerMessage.ProtoReflect.Descriptor instead.
 func (*WorkerMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WorkerMessage) GetMessage() isWorkerMessage_Message {
@@ -1099,7 +1013,7 @@ type WorkerUpdate struct {
 
 func (x *WorkerUpdate) Reset() {
 	*x = WorkerUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1025,7 @@ func (x *WorkerUpdate) String() string {
 func (*WorkerUpdate) ProtoMessage() {}
 
 func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1038,7 @@ func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerUpdate.ProtoReflect.Descriptor instead.
 func (*WorkerUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkerUpdate) GetUpdate() isWorkerUpdate_Update {
@@ -1225,7 +1139,7 @@ type Unregistered struct {
 
 func (x *Unregistered) Reset() {
 	*x = Unregistered{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1151,7 @@ func (x *Unregistered) String() string {
 func (*Unregistered) ProtoMessage() {}
 
 func (x *Unregistered) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1164,7 @@ func (x *Unregistered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unregistered.ProtoReflect.Descriptor instead.
 func (*Unregistered) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unregistered) GetByRecovery() bool {
@@ -1288,7 +1202,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1214,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1227,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Assignment) GetNumber() uint64 {
@@ -1407,7 +1321,7 @@ type AssignmentEntry struct {
 
 func (x *AssignmentEntry) Reset() {
 	*x = AssignmentEntry{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1333,7 @@ func (x *AssignmentEntry) String() string {
 func (*AssignmentEntry) ProtoMessage() {}
 
 func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1346,7 @@ func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentEntry.ProtoReflect.Descriptor instead.
 func (*AssignmentEntry) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AssignmentEntry) GetVersion() uint64 {
@@ -1500,7 +1414,7 @@ type DownloadOrder struct {
 
 func (x *DownloadOrder) Reset() {
 	*x = DownloadOrder{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1426,7 @@ func (x *DownloadOrder) String() string {
 func (*DownloadOrder) ProtoMessage() {}
 
 func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1439,7 @@ func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadOrder.ProtoReflect.Descriptor instead.
 func (*DownloadOrder) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DownloadOrder) GetDataset() string {
@@ -1646,7 +1560,7 @@ type JoinedPart struct {
 
 func (x *JoinedPart) Reset() {
 	*x = JoinedPart{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1572,7 @@ func (x *JoinedPart) String() string {
 func (*JoinedPart) ProtoMessage() {}
 
 func (x *JoinedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1585,7 @@ func (x *JoinedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinedPart.ProtoReflect.Descriptor instead.
 func (*JoinedPart) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinedPart) GetVersion() uint64 {
@@ -1720,13 +1634,8 @@ type WorkerReport struct {
 	Applied  uint64 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Set until a new stream has an assignment, if the session has one. It permits Assignment.resumes.
 	AssignmentChecksum *uint64 `protobuf:"fixed64,180,opt,name=assignment_checksum,json=assignmentChecksum,proto3,oneof" json:"assignment_checksum,omitempty"`
-	// The last nonzero one of a Heartbeat. It shows a recovery that the archive was rolled back.
-	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
-	// The same value of an earlier process, until this one has its own. A leader below it has lost commits.
-	StoredArchivedSequence uint64 `protobuf:"varint,151,opt,name=stored_archived_sequence,json=storedArchivedSequence,proto3" json:"stored_archived_sequence,omitempty"`
-	// Set by the receiving scheduler, from the verified Hello, while its catalog lacks what they show.
-	ArchiveProof *ArchiveProof `protobuf:"bytes,250,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
-	RevokedNodes []string      `protobuf:"bytes,251,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
+	// Set by the receiving scheduler, from the verified Hello, while its catalog lacks one of these revocations.
+	RevokedNodes []string `protobuf:"bytes,251,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
 	// Set while incarnation is zero.
 	Spec *WorkerSpec `protobuf:"bytes,7,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Complete copies whose entry is ASSIGNED or CANCELLING.
@@ -1776,7 +1685,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1697,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1710,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WorkerReport) GetName() string {
@@ -1851,27 +1760,6 @@ func (x *WorkerReport) GetAssignmentChecksum() uint64 {
 		return *x.AssignmentChecksum
 	}
 	return 0
-}
-
-func (x *WorkerReport) GetArchivedSequence() uint64 {
-	if x != nil {
-		return x.ArchivedSequence
-	}
-	return 0
-}
-
-func (x *WorkerReport) GetStoredArchivedSequence() uint64 {
-	if x != nil {
-		return x.StoredArchivedSequence
-	}
-	return 0
-}
-
-func (x *WorkerReport) GetArchiveProof() *ArchiveProof {
-	if x != nil {
-		return x.ArchiveProof
-	}
-	return nil
 }
 
 func (x *WorkerReport) GetRevokedNodes() []string {
@@ -2034,7 +1922,7 @@ type WorkerFault struct {
 
 func (x *WorkerFault) Reset() {
 	*x = WorkerFault{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +1934,7 @@ func (x *WorkerFault) String() string {
 func (*WorkerFault) ProtoMessage() {}
 
 func (x *WorkerFault) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +1947,7 @@ func (x *WorkerFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerFault.ProtoReflect.Descriptor instead.
 func (*WorkerFault) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WorkerFault) GetWorker() uint32 {
@@ -2095,7 +1983,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +1995,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2008,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -2155,7 +2043,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2055,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2068,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -2221,7 +2109,7 @@ type DownloadProgress struct {
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2121,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2134,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -2302,7 +2190,7 @@ type GetChunkSourcesRequest struct {
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2202,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2215,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -2362,7 +2250,7 @@ type GetChunkSourcesResponse struct {
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2262,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2275,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -2437,7 +2325,7 @@ type ReadCachedObjectRequest struct {
 
 func (x *ReadCachedObjectRequest) Reset() {
 	*x = ReadCachedObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2337,7 @@ func (x *ReadCachedObjectRequest) String() string {
 func (*ReadCachedObjectRequest) ProtoMessage() {}
 
 func (x *ReadCachedObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2350,7 @@ func (x *ReadCachedObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCachedObjectRequest.ProtoReflect.Descriptor instead.
 func (*ReadCachedObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadCachedObjectRequest) GetVersion() uint64 {
@@ -2495,7 +2383,7 @@ type ReadCachedObjectResponse struct {
 
 func (x *ReadCachedObjectResponse) Reset() {
 	*x = ReadCachedObjectResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2395,7 @@ func (x *ReadCachedObjectResponse) String() string {
 func (*ReadCachedObjectResponse) ProtoMessage() {}
 
 func (x *ReadCachedObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2408,7 @@ func (x *ReadCachedObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCachedObjectResponse.ProtoReflect.Descriptor instead.
 func (*ReadCachedObjectResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadCachedObjectResponse) GetData() []byte {
@@ -2542,7 +2430,7 @@ type ObjectPiece struct {
 
 func (x *ObjectPiece) Reset() {
 	*x = ObjectPiece{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2442,7 @@ func (x *ObjectPiece) String() string {
 func (*ObjectPiece) ProtoMessage() {}
 
 func (x *ObjectPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2455,7 @@ func (x *ObjectPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectPiece.ProtoReflect.Descriptor instead.
 func (*ObjectPiece) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ObjectPiece) GetUrl() string {
@@ -2606,7 +2494,7 @@ type CacheObjectPieceResponse struct {
 
 func (x *CacheObjectPieceResponse) Reset() {
 	*x = CacheObjectPieceResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2506,7 @@ func (x *CacheObjectPieceResponse) String() string {
 func (*CacheObjectPieceResponse) ProtoMessage() {}
 
 func (x *CacheObjectPieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2519,7 @@ func (x *CacheObjectPieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheObjectPieceResponse.ProtoReflect.Descriptor instead.
 func (*CacheObjectPieceResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 type FindVersionsRequest struct {
@@ -2648,7 +2536,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2548,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2561,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -2710,7 +2598,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2610,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2623,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -2770,7 +2658,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2670,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2683,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -2825,7 +2713,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2725,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2738,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -2915,7 +2803,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +2815,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +2828,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -3094,7 +2982,7 @@ type RetiredReplicaList struct {
 
 func (x *RetiredReplicaList) Reset() {
 	*x = RetiredReplicaList{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +2994,7 @@ func (x *RetiredReplicaList) String() string {
 func (*RetiredReplicaList) ProtoMessage() {}
 
 func (x *RetiredReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3007,7 @@ func (x *RetiredReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredReplicaList.ProtoReflect.Descriptor instead.
 func (*RetiredReplicaList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RetiredReplicaList) GetReplicas() []*RetiredReplica {
@@ -3141,7 +3029,7 @@ type RetiredReplica struct {
 
 func (x *RetiredReplica) Reset() {
 	*x = RetiredReplica{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3041,7 @@ func (x *RetiredReplica) String() string {
 func (*RetiredReplica) ProtoMessage() {}
 
 func (x *RetiredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3054,7 @@ func (x *RetiredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredReplica.ProtoReflect.Descriptor instead.
 func (*RetiredReplica) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RetiredReplica) GetVersion() uint64 {
@@ -3201,7 +3089,7 @@ type JoinList struct {
 
 func (x *JoinList) Reset() {
 	*x = JoinList{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3101,7 @@ func (x *JoinList) String() string {
 func (*JoinList) ProtoMessage() {}
 
 func (x *JoinList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3114,7 @@ func (x *JoinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinList.ProtoReflect.Descriptor instead.
 func (*JoinList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *JoinList) GetJoins() []*Join {
@@ -3248,7 +3136,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3148,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3161,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Join) GetVersion() uint64 {
@@ -3308,7 +3196,7 @@ type UpdateFragment struct {
 
 func (x *UpdateFragment) Reset() {
 	*x = UpdateFragment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3208,7 @@ func (x *UpdateFragment) String() string {
 func (*UpdateFragment) ProtoMessage() {}
 
 func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3221,7 @@ func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateFragment.ProtoReflect.Descriptor instead.
 func (*UpdateFragment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UpdateFragment) GetData() []byte {
@@ -3361,8 +3249,6 @@ type GatewayReport struct {
 	Applied  uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The gateway is starting or stale, and asks for a barrier without delay.
 	BarrierRequested bool `protobuf:"varint,4,opt,name=barrier_requested,json=barrierRequested,proto3" json:"barrier_requested,omitempty"`
-	// As in WorkerReport.
-	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// The most read versions. Set, with the window, about every second heartbeat.
 	HotVersions []*VersionReads      `protobuf:"bytes,5,rep,name=hot_versions,json=hotVersions,proto3" json:"hot_versions,omitempty"`
 	HotWindow   *durationpb.Duration `protobuf:"bytes,6,opt,name=hot_window,json=hotWindow,proto3" json:"hot_window,omitempty"`
@@ -3396,7 +3282,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3294,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3307,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -3450,13 +3336,6 @@ func (x *GatewayReport) GetBarrierRequested() bool {
 		return x.BarrierRequested
 	}
 	return false
-}
-
-func (x *GatewayReport) GetArchivedSequence() uint64 {
-	if x != nil {
-		return x.ArchivedSequence
-	}
-	return 0
 }
 
 func (x *GatewayReport) GetHotVersions() []*VersionReads {
@@ -3574,7 +3453,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3465,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3478,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -3684,7 +3563,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3575,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3588,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -3864,7 +3743,7 @@ type ReplicaUpdate struct {
 
 func (x *ReplicaUpdate) Reset() {
 	*x = ReplicaUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +3755,7 @@ func (x *ReplicaUpdate) String() string {
 func (*ReplicaUpdate) ProtoMessage() {}
 
 func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +3768,7 @@ func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaUpdate.ProtoReflect.Descriptor instead.
 func (*ReplicaUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplicaUpdate) GetVersion() uint64 {
@@ -3937,7 +3816,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +3828,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +3841,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -4069,7 +3948,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +3960,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +3973,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -4190,7 +4069,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4081,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4094,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -4336,7 +4215,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4227,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4240,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -4444,7 +4323,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4456,7 +4335,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4469,7 +4348,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -4567,9 +4446,7 @@ type LeaderTimers struct {
 	SilentOldestReadable   uint64 `protobuf:"varint,520,opt,name=silent_oldest_readable,json=silentOldestReadable,proto3" json:"silent_oldest_readable,omitempty"`
 	SilentReadMilliseconds int64  `protobuf:"varint,521,opt,name=silent_read_milliseconds,json=silentReadMilliseconds,proto3" json:"silent_read_milliseconds,omitempty"`
 	// The lowest oldest_readable of the gateways in contact.
-	OldestReadable uint64 `protobuf:"varint,522,opt,name=oldest_readable,json=oldestReadable,proto3" json:"oldest_readable,omitempty"`
-	// For each worker whose archived sequence has shown a rollback, the last number before the recovery that lacked it.
-	RollbackClaims map[string]uint64   `protobuf:"bytes,610,rep,name=rollback_claims,json=rollbackClaims,proto3" json:"rollback_claims,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	OldestReadable uint64              `protobuf:"varint,522,opt,name=oldest_readable,json=oldestReadable,proto3" json:"oldest_readable,omitempty"`
 	Preemptions    []*WorkerPreemption `protobuf:"bytes,620,rep,name=preemptions,proto3" json:"preemptions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -4577,7 +4454,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4466,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4479,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -4668,13 +4545,6 @@ func (x *LeaderTimers) GetOldestReadable() uint64 {
 	return 0
 }
 
-func (x *LeaderTimers) GetRollbackClaims() map[string]uint64 {
-	if x != nil {
-		return x.RollbackClaims
-	}
-	return nil
-}
-
 func (x *LeaderTimers) GetPreemptions() []*WorkerPreemption {
 	if x != nil {
 		return x.Preemptions
@@ -4695,7 +4565,7 @@ type WorkerPreemption struct {
 
 func (x *WorkerPreemption) Reset() {
 	*x = WorkerPreemption{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +4577,7 @@ func (x *WorkerPreemption) String() string {
 func (*WorkerPreemption) ProtoMessage() {}
 
 func (x *WorkerPreemption) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[48]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +4590,7 @@ func (x *WorkerPreemption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPreemption.ProtoReflect.Descriptor instead.
 func (*WorkerPreemption) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WorkerPreemption) GetWorker() uint32 {
@@ -4760,7 +4630,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4772,7 +4642,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[49]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4785,7 +4655,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -4827,7 +4697,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4839,7 +4709,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[50]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4852,7 +4722,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -4877,7 +4747,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4889,7 +4759,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[51]
+	mi := &file_chunksched_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4902,7 +4772,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 // StoredSequence is the last record of an epoch whose write the archive's store has acknowledged.
@@ -4916,7 +4786,7 @@ type StoredSequence struct {
 
 func (x *StoredSequence) Reset() {
 	*x = StoredSequence{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4928,7 +4798,7 @@ func (x *StoredSequence) String() string {
 func (*StoredSequence) ProtoMessage() {}
 
 func (x *StoredSequence) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[52]
+	mi := &file_chunksched_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4941,7 +4811,7 @@ func (x *StoredSequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSequence.ProtoReflect.Descriptor instead.
 func (*StoredSequence) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StoredSequence) GetEpoch() uint64 {
@@ -4966,7 +4836,7 @@ type AnnounceStoredSequenceResponse struct {
 
 func (x *AnnounceStoredSequenceResponse) Reset() {
 	*x = AnnounceStoredSequenceResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +4848,7 @@ func (x *AnnounceStoredSequenceResponse) String() string {
 func (*AnnounceStoredSequenceResponse) ProtoMessage() {}
 
 func (x *AnnounceStoredSequenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[53]
+	mi := &file_chunksched_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +4861,7 @@ func (x *AnnounceStoredSequenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceStoredSequenceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceStoredSequenceResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 type ProbeOriginRequest struct {
@@ -5006,7 +4876,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[54]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5018,7 +4888,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[54]
+	mi := &file_chunksched_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5031,7 +4901,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -5056,7 +4926,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[55]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5068,7 +4938,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[55]
+	mi := &file_chunksched_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5081,7 +4951,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{55}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{54}
 }
 
 // The fields are those of the leader's own check.
@@ -5097,7 +4967,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[56]
+	mi := &file_chunksched_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +4979,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[56]
+	mi := &file_chunksched_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +4992,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{56}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -5162,7 +5032,7 @@ type CountRowsRequest struct {
 
 func (x *CountRowsRequest) Reset() {
 	*x = CountRowsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[57]
+	mi := &file_chunksched_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5044,7 @@ func (x *CountRowsRequest) String() string {
 func (*CountRowsRequest) ProtoMessage() {}
 
 func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[57]
+	mi := &file_chunksched_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5057,7 @@ func (x *CountRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsRequest.ProtoReflect.Descriptor instead.
 func (*CountRowsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{57}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CountRowsRequest) GetObject() *ChunkSpec {
@@ -5207,7 +5077,7 @@ type CountRowsResponse struct {
 
 func (x *CountRowsResponse) Reset() {
 	*x = CountRowsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[58]
+	mi := &file_chunksched_v1_node_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5219,7 +5089,7 @@ func (x *CountRowsResponse) String() string {
 func (*CountRowsResponse) ProtoMessage() {}
 
 func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[58]
+	mi := &file_chunksched_v1_node_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5232,7 +5102,7 @@ func (x *CountRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRowsResponse.ProtoReflect.Descriptor instead.
 func (*CountRowsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{58}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CountRowsResponse) GetCounts() map[string]int64 {
@@ -5254,7 +5124,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[59]
+	mi := &file_chunksched_v1_node_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5266,7 +5136,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[59]
+	mi := &file_chunksched_v1_node_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5279,7 +5149,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{59}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -5313,7 +5183,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[60]
+	mi := &file_chunksched_v1_node_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5325,7 +5195,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[60]
+	mi := &file_chunksched_v1_node_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5338,7 +5208,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{60}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -5364,7 +5234,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[61]
+	mi := &file_chunksched_v1_node_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5376,7 +5246,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[61]
+	mi := &file_chunksched_v1_node_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5389,7 +5259,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{61}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -5435,7 +5305,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[62]
+	mi := &file_chunksched_v1_node_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5447,7 +5317,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[62]
+	mi := &file_chunksched_v1_node_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5460,7 +5330,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{62}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{61}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -5480,14 +5350,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rarchive_proof\x18\xab\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12$\n" +
 	"\rrevoked_nodes\x18\xac\x01 \x03(\tR\frevokedNodes\x12(\n" +
 	"\x0fsigned_position\x18\xbc\x05 \x01(\fR\x0esignedPositionJ\x04\b\x04\x10\x05J\x04\b\n" +
-	"\x10\v\"\x8a\x01\n" +
-	"\bPosition\x12\x1d\n" +
-	"\n" +
-	"lineage_id\x18\x01 \x01(\x06R\tlineageId\x12\x17\n" +
-	"\aseal_id\x18\x02 \x01(\x06R\x06sealId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\xc9\x01\n" +
+	"\x10\v\"\xc9\x01\n" +
 	"\fArchiveProof\x12\x1f\n" +
 	"\vepoch_start\x18\x01 \x01(\x04R\n" +
 	"epochStart\x12\x1a\n" +
@@ -5520,13 +5383,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xc5\x04\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x9f\x04\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
 	"\n" +
-	"report_now\x18\x03 \x01(\bR\treportNow\x12,\n" +
-	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12A\n" +
+	"report_now\x18\x03 \x01(\bR\treportNow\x12A\n" +
 	"\rarchive_proof\x18\x97\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12/\n" +
 	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReads\x12:\n" +
 	"\bposition\x18\x05 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
@@ -5534,7 +5396,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x1aextended_lease_nanoseconds\x18\x92\x04 \x01(\x03H\x00R\x18extendedLeaseNanoseconds\x88\x01\x01\x121\n" +
 	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relays\x12(\n" +
 	"\x0fsigned_position\x18\xbc\x05 \x01(\fR\x0esignedPositionB\x1d\n" +
-	"\x1b_extended_lease_nanosecondsJ\x04\b\x04\x10\x05J\x04\b\x1f\x10 J\x04\b(\x10)\"[\n" +
+	"\x1b_extended_lease_nanosecondsJ\x06\b\x96\x01\x10\x97\x01J\x04\b\x04\x10\x05J\x04\b\x1f\x10 J\x04\b(\x10)\"[\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
@@ -5610,8 +5472,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\tR\x04root\x126\n" +
-	"\aholders\x18\x04 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\aholders\"\x8c\n" +
-	"\n" +
+	"\aholders\x18\x04 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\aholders\"\xf8\b\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -5619,10 +5480,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x125\n" +
-	"\x13assignment_checksum\x18\xb4\x01 \x01(\x06H\x00R\x12assignmentChecksum\x88\x01\x01\x12,\n" +
-	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x129\n" +
-	"\x18stored_archived_sequence\x18\x97\x01 \x01(\x04R\x16storedArchivedSequence\x12A\n" +
-	"\rarchive_proof\x18\xfa\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12$\n" +
+	"\x13assignment_checksum\x18\xb4\x01 \x01(\x06H\x00R\x12assignmentChecksum\x88\x01\x01\x12$\n" +
 	"\rrevoked_nodes\x18\xfb\x01 \x03(\tR\frevokedNodes\x12-\n" +
 	"\x04spec\x18\a \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\x12\x1a\n" +
 	"\bcomplete\x18\b \x03(\x04R\bcomplete\x12\x16\n" +
@@ -5648,7 +5506,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\atunnels\x18\xd2\x01 \x03(\tR\atunnels\x12(\n" +
 	"\x0fsigned_position\x18\xbc\x05 \x01(\fR\x0esignedPosition\x12-\n" +
 	"\x04load\x18< \x01(\v2\x19.chunksched.v1.WorkerLoadR\x04loadB\x16\n" +
-	"\x14_assignment_checksumJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
+	"\x14_assignment_checksumJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xfa\x01\x10\xfb\x01J\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
 	"\vWorkerFault\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
@@ -5735,13 +5593,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aholders\x18\x03 \x03(\rR\aholders\"=\n" +
 	"\x0eUpdateFragment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xb6\a\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x90\a\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12+\n" +
-	"\x11barrier_requested\x18\x04 \x01(\bR\x10barrierRequested\x12,\n" +
-	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12>\n" +
+	"\x11barrier_requested\x18\x04 \x01(\bR\x10barrierRequested\x12>\n" +
 	"\fhot_versions\x18\x05 \x03(\v2\x1b.chunksched.v1.VersionReadsR\vhotVersions\x128\n" +
 	"\n" +
 	"hot_window\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\thotWindow\x12\x12\n" +
@@ -5756,7 +5613,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\x12$\n" +
 	"\rowner_address\x18\xd3\x01 \x01(\tR\fownerAddress\x12(\n" +
 	"\x0foldest_readable\x18\x88\x04 \x01(\x04R\x0eoldestReadable\x12.\n" +
-	"\x04load\x18< \x01(\v2\x1a.chunksched.v1.GatewayLoadR\x04loadJ\x04\b\a\x10\bJ\x04\b\n" +
+	"\x04load\x18< \x01(\v2\x1a.chunksched.v1.GatewayLoadR\x04loadJ\x06\b\x96\x01\x10\x97\x01J\x04\b\a\x10\bJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x11\x10\x12J\x06\b\xbe\x01\x10\xbf\x01J\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"\xa8\x01\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -5858,7 +5715,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rfooters_valid\x18\x16 \x01(\bR\ffootersValid\x12*\n" +
 	"\x11json_tables_valid\x18\x17 \x01(\bR\x0fjsonTablesValid\x12!\n" +
 	"\fsha256_valid\x18\x18 \x01(\bR\vsha256ValidJ\x04\b\n" +
-	"\x10\v\"\xfc\a\n" +
+	"\x10\v\"\xe6\x06\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -5870,18 +5727,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\tpenalties\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerPenaltyR\tpenalties\x125\n" +
 	"\x16silent_oldest_readable\x18\x88\x04 \x01(\x04R\x14silentOldestReadable\x129\n" +
 	"\x18silent_read_milliseconds\x18\x89\x04 \x01(\x03R\x16silentReadMilliseconds\x12(\n" +
-	"\x0foldest_readable\x18\x8a\x04 \x01(\x04R\x0eoldestReadable\x12Y\n" +
-	"\x0frollback_claims\x18\xe2\x04 \x03(\v2/.chunksched.v1.LeaderTimers.RollbackClaimsEntryR\x0erollbackClaims\x12B\n" +
+	"\x0foldest_readable\x18\x8a\x04 \x01(\x04R\x0eoldestReadable\x12B\n" +
 	"\vpreemptions\x18\xec\x04 \x03(\v2\x1f.chunksched.v1.WorkerPreemptionR\vpreemptions\x1aL\n" +
 	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
 	"\x1fGatewaySilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
-	"\x13RollbackClaimsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x06\b\xbe\x01\x10\xbf\x01J\x04\b\a\x10\bJ\x04\b\b\x10\t\"s\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x06\b\xbe\x01\x10\xbf\x01J\x06\b\xe2\x04\x10\xe3\x04J\x04\b\a\x10\bJ\x04\b\b\x10\t\"s\n" +
 	"\x10WorkerPreemption\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12-\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x18\n" +
@@ -5972,223 +5825,220 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),                   // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                       // 1: chunksched.v1.FailureKind
 	(*Hello)(nil),                          // 2: chunksched.v1.Hello
-	(*Position)(nil),                       // 3: chunksched.v1.Position
-	(*ArchiveProof)(nil),                   // 4: chunksched.v1.ArchiveProof
-	(*SnapshotOffer)(nil),                  // 5: chunksched.v1.SnapshotOffer
-	(*Welcome)(nil),                        // 6: chunksched.v1.Welcome
-	(*NumberRange)(nil),                    // 7: chunksched.v1.NumberRange
-	(*SchedulerAddresses)(nil),             // 8: chunksched.v1.SchedulerAddresses
-	(*Heartbeat)(nil),                      // 9: chunksched.v1.Heartbeat
-	(*CatalogPosition)(nil),                // 10: chunksched.v1.CatalogPosition
-	(*WitnessReport)(nil),                  // 11: chunksched.v1.WitnessReport
-	(*WorkerMessage)(nil),                  // 12: chunksched.v1.WorkerMessage
-	(*WorkerUpdate)(nil),                   // 13: chunksched.v1.WorkerUpdate
-	(*Unregistered)(nil),                   // 14: chunksched.v1.Unregistered
-	(*Assignment)(nil),                     // 15: chunksched.v1.Assignment
-	(*AssignmentEntry)(nil),                // 16: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),                  // 17: chunksched.v1.DownloadOrder
-	(*JoinedPart)(nil),                     // 18: chunksched.v1.JoinedPart
-	(*WorkerReport)(nil),                   // 19: chunksched.v1.WorkerReport
-	(*WorkerFault)(nil),                    // 20: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),                    // 21: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),                // 22: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),               // 23: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),         // 24: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil),        // 25: chunksched.v1.GetChunkSourcesResponse
-	(*ReadCachedObjectRequest)(nil),        // 26: chunksched.v1.ReadCachedObjectRequest
-	(*ReadCachedObjectResponse)(nil),       // 27: chunksched.v1.ReadCachedObjectResponse
-	(*ObjectPiece)(nil),                    // 28: chunksched.v1.ObjectPiece
-	(*CacheObjectPieceResponse)(nil),       // 29: chunksched.v1.CacheObjectPieceResponse
-	(*FindVersionsRequest)(nil),            // 30: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),           // 31: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),                   // 32: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),                 // 33: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),                  // 34: chunksched.v1.GatewayUpdate
-	(*RetiredReplicaList)(nil),             // 35: chunksched.v1.RetiredReplicaList
-	(*RetiredReplica)(nil),                 // 36: chunksched.v1.RetiredReplica
-	(*JoinList)(nil),                       // 37: chunksched.v1.JoinList
-	(*Join)(nil),                           // 38: chunksched.v1.Join
-	(*UpdateFragment)(nil),                 // 39: chunksched.v1.UpdateFragment
-	(*GatewayReport)(nil),                  // 40: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),                   // 41: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),                  // 42: chunksched.v1.SnapshotDelta
-	(*ReplicaUpdate)(nil),                  // 43: chunksched.v1.ReplicaUpdate
-	(*ChunkColumns)(nil),                   // 44: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),                  // 45: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),                   // 46: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),                    // 47: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),                   // 48: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),                   // 49: chunksched.v1.LeaderTimers
-	(*WorkerPreemption)(nil),               // 50: chunksched.v1.WorkerPreemption
-	(*WorkerPenalty)(nil),                  // 51: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                        // 52: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),         // 53: chunksched.v1.ForwardReportsResponse
-	(*StoredSequence)(nil),                 // 54: chunksched.v1.StoredSequence
-	(*AnnounceStoredSequenceResponse)(nil), // 55: chunksched.v1.AnnounceStoredSequenceResponse
-	(*ProbeOriginRequest)(nil),             // 56: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),            // 57: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),              // 58: chunksched.v1.HashObjectRequest
-	(*CountRowsRequest)(nil),               // 59: chunksched.v1.CountRowsRequest
-	(*CountRowsResponse)(nil),              // 60: chunksched.v1.CountRowsResponse
-	(*HashRangeRequest)(nil),               // 61: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),              // 62: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),           // 63: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),          // 64: chunksched.v1.InspectWorkerResponse
-	nil,                                    // 65: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                                    // 66: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	nil,                                    // 67: chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	nil,                                    // 68: chunksched.v1.CountRowsResponse.CountsEntry
-	(*Settings)(nil),                       // 69: chunksched.v1.Settings
-	(*WorkerContact)(nil),                  // 70: chunksched.v1.WorkerContact
-	(*RelayList)(nil),                      // 71: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),                   // 72: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),                      // 73: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),                      // 74: chunksched.v1.ChunkSpec
-	(Reason)(0),                            // 75: chunksched.v1.Reason
-	(*PartClaims)(nil),                     // 76: chunksched.v1.PartClaims
-	(*WorkerSpec)(nil),                     // 77: chunksched.v1.WorkerSpec
-	(*WorkerLoad)(nil),                     // 78: chunksched.v1.WorkerLoad
-	(TransferSource)(0),                    // 79: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),            // 80: google.protobuf.Duration
-	(*GatewayLoad)(nil),                    // 81: chunksched.v1.GatewayLoad
-	(*Dataset)(nil),                        // 82: chunksched.v1.Dataset
-	(ChunkFormat)(0),                       // 83: chunksched.v1.ChunkFormat
-	(Liveness)(0),                          // 84: chunksched.v1.Liveness
-	(*Relay)(nil),                          // 85: chunksched.v1.Relay
-	(ObjectState)(0),                       // 86: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),                   // 87: chunksched.v1.AcceptSchema
+	(*ArchiveProof)(nil),                   // 3: chunksched.v1.ArchiveProof
+	(*SnapshotOffer)(nil),                  // 4: chunksched.v1.SnapshotOffer
+	(*Welcome)(nil),                        // 5: chunksched.v1.Welcome
+	(*NumberRange)(nil),                    // 6: chunksched.v1.NumberRange
+	(*SchedulerAddresses)(nil),             // 7: chunksched.v1.SchedulerAddresses
+	(*Heartbeat)(nil),                      // 8: chunksched.v1.Heartbeat
+	(*CatalogPosition)(nil),                // 9: chunksched.v1.CatalogPosition
+	(*WitnessReport)(nil),                  // 10: chunksched.v1.WitnessReport
+	(*WorkerMessage)(nil),                  // 11: chunksched.v1.WorkerMessage
+	(*WorkerUpdate)(nil),                   // 12: chunksched.v1.WorkerUpdate
+	(*Unregistered)(nil),                   // 13: chunksched.v1.Unregistered
+	(*Assignment)(nil),                     // 14: chunksched.v1.Assignment
+	(*AssignmentEntry)(nil),                // 15: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),                  // 16: chunksched.v1.DownloadOrder
+	(*JoinedPart)(nil),                     // 17: chunksched.v1.JoinedPart
+	(*WorkerReport)(nil),                   // 18: chunksched.v1.WorkerReport
+	(*WorkerFault)(nil),                    // 19: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),                    // 20: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),                // 21: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),               // 22: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),         // 23: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil),        // 24: chunksched.v1.GetChunkSourcesResponse
+	(*ReadCachedObjectRequest)(nil),        // 25: chunksched.v1.ReadCachedObjectRequest
+	(*ReadCachedObjectResponse)(nil),       // 26: chunksched.v1.ReadCachedObjectResponse
+	(*ObjectPiece)(nil),                    // 27: chunksched.v1.ObjectPiece
+	(*CacheObjectPieceResponse)(nil),       // 28: chunksched.v1.CacheObjectPieceResponse
+	(*FindVersionsRequest)(nil),            // 29: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),           // 30: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),                   // 31: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),                 // 32: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),                  // 33: chunksched.v1.GatewayUpdate
+	(*RetiredReplicaList)(nil),             // 34: chunksched.v1.RetiredReplicaList
+	(*RetiredReplica)(nil),                 // 35: chunksched.v1.RetiredReplica
+	(*JoinList)(nil),                       // 36: chunksched.v1.JoinList
+	(*Join)(nil),                           // 37: chunksched.v1.Join
+	(*UpdateFragment)(nil),                 // 38: chunksched.v1.UpdateFragment
+	(*GatewayReport)(nil),                  // 39: chunksched.v1.GatewayReport
+	(*VersionReads)(nil),                   // 40: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),                  // 41: chunksched.v1.SnapshotDelta
+	(*ReplicaUpdate)(nil),                  // 42: chunksched.v1.ReplicaUpdate
+	(*ChunkColumns)(nil),                   // 43: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),                  // 44: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),                   // 45: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),                    // 46: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),                   // 47: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),                   // 48: chunksched.v1.LeaderTimers
+	(*WorkerPreemption)(nil),               // 49: chunksched.v1.WorkerPreemption
+	(*WorkerPenalty)(nil),                  // 50: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                        // 51: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),         // 52: chunksched.v1.ForwardReportsResponse
+	(*StoredSequence)(nil),                 // 53: chunksched.v1.StoredSequence
+	(*AnnounceStoredSequenceResponse)(nil), // 54: chunksched.v1.AnnounceStoredSequenceResponse
+	(*ProbeOriginRequest)(nil),             // 55: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),            // 56: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),              // 57: chunksched.v1.HashObjectRequest
+	(*CountRowsRequest)(nil),               // 58: chunksched.v1.CountRowsRequest
+	(*CountRowsResponse)(nil),              // 59: chunksched.v1.CountRowsResponse
+	(*HashRangeRequest)(nil),               // 60: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),              // 61: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),           // 62: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),          // 63: chunksched.v1.InspectWorkerResponse
+	nil,                                    // 64: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                                    // 65: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	nil,                                    // 66: chunksched.v1.CountRowsResponse.CountsEntry
+	(*Settings)(nil),                       // 67: chunksched.v1.Settings
+	(*WorkerContact)(nil),                  // 68: chunksched.v1.WorkerContact
+	(*RelayList)(nil),                      // 69: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),                   // 70: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),                      // 71: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),                      // 72: chunksched.v1.ChunkSpec
+	(Reason)(0),                            // 73: chunksched.v1.Reason
+	(*PartClaims)(nil),                     // 74: chunksched.v1.PartClaims
+	(*WorkerSpec)(nil),                     // 75: chunksched.v1.WorkerSpec
+	(*WorkerLoad)(nil),                     // 76: chunksched.v1.WorkerLoad
+	(TransferSource)(0),                    // 77: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),            // 78: google.protobuf.Duration
+	(*GatewayLoad)(nil),                    // 79: chunksched.v1.GatewayLoad
+	(*Dataset)(nil),                        // 80: chunksched.v1.Dataset
+	(ChunkFormat)(0),                       // 81: chunksched.v1.ChunkFormat
+	(Liveness)(0),                          // 82: chunksched.v1.Liveness
+	(*Relay)(nil),                          // 83: chunksched.v1.Relay
+	(*Position)(nil),                       // 84: chunksched.v1.Position
+	(ObjectState)(0),                       // 85: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),                   // 86: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	5,   // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
-	4,   // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	69,  // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	70,  // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
-	7,   // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
-	4,   // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	10,  // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	71,  // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
-	10,  // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
+	4,   // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
+	3,   // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	67,  // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	68,  // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	6,   // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
+	3,   // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	9,   // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
+	69,  // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	9,   // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,   // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	19,  // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
-	6,   // 11: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
-	15,  // 12: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
-	9,   // 13: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	14,  // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
-	8,   // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	16,  // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	72,  // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	69,  // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	73,  // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	17,  // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	74,  // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	75,  // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	45,  // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	25,  // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	18,  // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	76,  // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
-	45,  // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
-	4,   // 28: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	77,  // 29: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	21,  // 30: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	22,  // 31: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	23,  // 32: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	20,  // 33: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	11,  // 34: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
-	78,  // 35: chunksched.v1.WorkerReport.load:type_name -> chunksched.v1.WorkerLoad
-	0,   // 36: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,   // 37: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	79,  // 38: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	45,  // 39: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	32,  // 40: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	17,  // 41: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,   // 42: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	40,  // 43: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	6,   // 44: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	42,  // 45: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	9,   // 46: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	8,   // 47: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	5,   // 48: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	39,  // 49: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	37,  // 50: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
-	35,  // 51: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
-	36,  // 52: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
-	38,  // 53: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
-	41,  // 54: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	80,  // 55: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	20,  // 56: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	20,  // 57: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	20,  // 58: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	20,  // 59: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	81,  // 60: chunksched.v1.GatewayReport.load:type_name -> chunksched.v1.GatewayLoad
-	69,  // 61: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	82,  // 62: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	45,  // 63: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	46,  // 64: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	44,  // 65: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	43,  // 66: chunksched.v1.SnapshotDelta.replica_updates:type_name -> chunksched.v1.ReplicaUpdate
-	7,   // 67: chunksched.v1.SnapshotDelta.skipped_numbers:type_name -> chunksched.v1.NumberRange
-	83,  // 68: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	84,  // 69: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	85,  // 70: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	83,  // 71: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	52,  // 72: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	19,  // 73: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	40,  // 74: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	48,  // 75: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	3,   // 76: chunksched.v1.ReportBatch.uncovered_positions:type_name -> chunksched.v1.Position
-	86,  // 77: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	83,  // 78: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	87,  // 79: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	65,  // 80: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	66,  // 81: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	51,  // 82: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	67,  // 83: chunksched.v1.LeaderTimers.rollback_claims:type_name -> chunksched.v1.LeaderTimers.RollbackClaimsEntry
-	50,  // 84: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
-	75,  // 85: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
-	74,  // 86: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	74,  // 87: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	74,  // 88: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
-	68,  // 89: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
-	74,  // 90: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	32,  // 91: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	85,  // 92: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	85,  // 93: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	12,  // 94: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	33,  // 95: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	24,  // 96: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	26,  // 97: chunksched.v1.NodeService.ReadCachedObject:input_type -> chunksched.v1.ReadCachedObjectRequest
-	30,  // 98: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	47,  // 99: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	54,  // 100: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
-	28,  // 101: chunksched.v1.PeerService.CacheObjectPiece:input_type -> chunksched.v1.ObjectPiece
-	56,  // 102: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	58,  // 103: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	59,  // 104: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
-	61,  // 105: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	63,  // 106: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	13,  // 107: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	34,  // 108: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	25,  // 109: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	27,  // 110: chunksched.v1.NodeService.ReadCachedObject:output_type -> chunksched.v1.ReadCachedObjectResponse
-	31,  // 111: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	53,  // 112: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	55,  // 113: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
-	29,  // 114: chunksched.v1.PeerService.CacheObjectPiece:output_type -> chunksched.v1.CacheObjectPieceResponse
-	57,  // 115: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	48,  // 116: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	60,  // 117: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
-	62,  // 118: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	64,  // 119: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	107, // [107:120] is the sub-list for method output_type
-	94,  // [94:107] is the sub-list for method input_type
-	94,  // [94:94] is the sub-list for extension type_name
-	94,  // [94:94] is the sub-list for extension extendee
-	0,   // [0:94] is the sub-list for field type_name
+	18,  // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	5,   // 11: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
+	14,  // 12: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
+	8,   // 13: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	13,  // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
+	7,   // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	15,  // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	70,  // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	67,  // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	71,  // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	16,  // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	72,  // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	73,  // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	44,  // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	24,  // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	17,  // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
+	74,  // 26: chunksched.v1.DownloadOrder.part_claims:type_name -> chunksched.v1.PartClaims
+	44,  // 27: chunksched.v1.JoinedPart.holders:type_name -> chunksched.v1.RoutingWorker
+	75,  // 28: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	20,  // 29: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	21,  // 30: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	22,  // 31: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	19,  // 32: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	10,  // 33: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	76,  // 34: chunksched.v1.WorkerReport.load:type_name -> chunksched.v1.WorkerLoad
+	0,   // 35: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,   // 36: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	77,  // 37: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	44,  // 38: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	31,  // 39: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	16,  // 40: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,   // 41: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	39,  // 42: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	5,   // 43: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	41,  // 44: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	8,   // 45: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	7,   // 46: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	4,   // 47: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
+	38,  // 48: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	36,  // 49: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
+	34,  // 50: chunksched.v1.GatewayUpdate.retired_replicas:type_name -> chunksched.v1.RetiredReplicaList
+	35,  // 51: chunksched.v1.RetiredReplicaList.replicas:type_name -> chunksched.v1.RetiredReplica
+	37,  // 52: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
+	40,  // 53: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	78,  // 54: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	19,  // 55: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	19,  // 56: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	19,  // 57: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	19,  // 58: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	79,  // 59: chunksched.v1.GatewayReport.load:type_name -> chunksched.v1.GatewayLoad
+	67,  // 60: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	80,  // 61: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	44,  // 62: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	45,  // 63: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	43,  // 64: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	42,  // 65: chunksched.v1.SnapshotDelta.replica_updates:type_name -> chunksched.v1.ReplicaUpdate
+	6,   // 66: chunksched.v1.SnapshotDelta.skipped_numbers:type_name -> chunksched.v1.NumberRange
+	81,  // 67: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	82,  // 68: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	83,  // 69: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	81,  // 70: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	51,  // 71: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	18,  // 72: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	39,  // 73: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	47,  // 74: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	84,  // 75: chunksched.v1.ReportBatch.uncovered_positions:type_name -> chunksched.v1.Position
+	85,  // 76: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	81,  // 77: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	86,  // 78: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	64,  // 79: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	65,  // 80: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	50,  // 81: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	49,  // 82: chunksched.v1.LeaderTimers.preemptions:type_name -> chunksched.v1.WorkerPreemption
+	73,  // 83: chunksched.v1.WorkerPreemption.reason:type_name -> chunksched.v1.Reason
+	72,  // 84: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	72,  // 85: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	72,  // 86: chunksched.v1.CountRowsRequest.object:type_name -> chunksched.v1.ChunkSpec
+	66,  // 87: chunksched.v1.CountRowsResponse.counts:type_name -> chunksched.v1.CountRowsResponse.CountsEntry
+	72,  // 88: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	31,  // 89: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	83,  // 90: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	83,  // 91: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11,  // 92: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	32,  // 93: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23,  // 94: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25,  // 95: chunksched.v1.NodeService.ReadCachedObject:input_type -> chunksched.v1.ReadCachedObjectRequest
+	29,  // 96: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	46,  // 97: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	53,  // 98: chunksched.v1.PeerService.AnnounceStoredSequence:input_type -> chunksched.v1.StoredSequence
+	27,  // 99: chunksched.v1.PeerService.CacheObjectPiece:input_type -> chunksched.v1.ObjectPiece
+	55,  // 100: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	57,  // 101: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	58,  // 102: chunksched.v1.PeerService.CountRows:input_type -> chunksched.v1.CountRowsRequest
+	60,  // 103: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	62,  // 104: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12,  // 105: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	33,  // 106: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24,  // 107: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26,  // 108: chunksched.v1.NodeService.ReadCachedObject:output_type -> chunksched.v1.ReadCachedObjectResponse
+	30,  // 109: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	52,  // 110: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	54,  // 111: chunksched.v1.PeerService.AnnounceStoredSequence:output_type -> chunksched.v1.AnnounceStoredSequenceResponse
+	28,  // 112: chunksched.v1.PeerService.CacheObjectPiece:output_type -> chunksched.v1.CacheObjectPieceResponse
+	56,  // 113: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	47,  // 114: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	59,  // 115: chunksched.v1.PeerService.CountRows:output_type -> chunksched.v1.CountRowsResponse
+	61,  // 116: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	63,  // 117: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	105, // [105:118] is the sub-list for method output_type
+	92,  // [92:105] is the sub-list for method input_type
+	92,  // [92:92] is the sub-list for extension type_name
+	92,  // [92:92] is the sub-list for extension extendee
+	0,   // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -6198,25 +6048,25 @@ func file_chunksched_v1_node_proto_init() {
 	}
 	file_chunksched_v1_load_proto_init()
 	file_chunksched_v1_types_proto_init()
-	file_chunksched_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[7].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[10].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[3].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[6].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[9].OneofWrappers = []any{
 		(*WorkerMessage_Hello)(nil),
 		(*WorkerMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[11].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[10].OneofWrappers = []any{
 		(*WorkerUpdate_Welcome)(nil),
 		(*WorkerUpdate_Assignment)(nil),
 		(*WorkerUpdate_Heartbeat)(nil),
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[17].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[31].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[16].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[30].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[32].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[31].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
@@ -6226,15 +6076,15 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_Joins)(nil),
 		(*GatewayUpdate_RetiredReplicas)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[40].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[54].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[39].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   67,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

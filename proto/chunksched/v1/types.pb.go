@@ -3006,6 +3006,83 @@ func (x *WorkerContact) GetOperator() string {
 	return ""
 }
 
+// Position is a generation.Position that a scheduler has authenticated.
+type Position struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LineageId     uint64                 `protobuf:"fixed64,1,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	SealId        uint64                 `protobuf:"fixed64,2,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Position) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
+	}
+	return 0
+}
+
+func (x *Position) GetSealId() uint64 {
+	if x != nil {
+		return x.SealId
+	}
+	return 0
+}
+
+func (x *Position) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Position) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *Position) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 var File_chunksched_v1_types_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_types_proto_rawDesc = "" +
@@ -3248,7 +3325,14 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\rWorkerContact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
-	"\boperator\x18\x03 \x01(\tR\boperator*\x91\x01\n" +
+	"\boperator\x18\x03 \x01(\tR\boperator\"\x8a\x01\n" +
+	"\bPosition\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x01 \x01(\x06R\tlineageId\x12\x17\n" +
+	"\aseal_id\x18\x02 \x01(\x06R\x06sealId\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number*\x91\x01\n" +
 	"\vChunkFormat\x12\x1c\n" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
@@ -3326,7 +3410,7 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),       // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),       // 1: chunksched.v1.ObjectState
@@ -3362,14 +3446,15 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*Conflict)(nil),       // 31: chunksched.v1.Conflict
 	(*AcceptSchema)(nil),   // 32: chunksched.v1.AcceptSchema
 	(*WorkerContact)(nil),  // 33: chunksched.v1.WorkerContact
-	nil,                    // 34: chunksched.v1.Settings.ValuesEntry
-	(*TableIndexes)(nil),   // 35: chunksched.v1.TableIndexes
+	(*Position)(nil),       // 34: chunksched.v1.Position
+	nil,                    // 35: chunksched.v1.Settings.ValuesEntry
+	(*TableIndexes)(nil),   // 36: chunksched.v1.TableIndexes
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	34, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	35, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	12, // 2: chunksched.v1.Dataset.former_key_fields:type_name -> chunksched.v1.FormerKeyField
-	35, // 3: chunksched.v1.Dataset.indexes:type_name -> chunksched.v1.TableIndexes
+	36, // 3: chunksched.v1.Dataset.indexes:type_name -> chunksched.v1.TableIndexes
 	0,  // 4: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
 	18, // 5: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
 	15, // 6: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
@@ -3419,7 +3504,7 @@ func file_chunksched_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
