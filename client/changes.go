@@ -102,12 +102,18 @@ func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.Chu
 	if err := c.prepareBase(ctx, &options); err != nil {
 		return nil, err
 	}
+	if !options.DryRun {
+		// The leader omits unvalidated roots itself, which saves the call that reads the dataset.
+		request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions)}
+		response, err := callScheduler(ctx, c, schedulerService.SubmitChange, request)
+		return response.GetChange(), err
+	}
 	additions, err := c.omitUnvalidatedRoots(ctx, dataset, additions)
 	if err != nil {
 		return nil, err
 	}
 	change, err := c.submitChange(ctx, dataset, additions, options)
-	if err == nil && options.DryRun && len(additions) > 0 {
+	if err == nil && len(additions) > 0 {
 		if err := c.checkImportedChunks(ctx, dataset, additions, []*pb.Change{change}, options); err != nil {
 			return nil, err
 		}

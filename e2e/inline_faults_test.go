@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -26,7 +27,7 @@ import (
 type storeFault struct {
 	segmentNumber int
 	// kind is "slow" (the write takes effect once isReplaced is closed), "down" (all requests
-	// fail for storeOutage) or "ambiguous" (the write takes effect, and fails).
+	// fail for storeOutage), "ambiguous" (the write takes effect, and fails) or "refused" (the same, with a final error).
 	kind       string
 	stopLeader func()
 	isStarted  chan struct{}
@@ -90,7 +91,11 @@ func (s *faultyStore) ServeHTTP(response http.ResponseWriter, request *http.Requ
 		s.Handler.ServeHTTP(response, request.WithContext(context.WithoutCancel(request.Context())))
 	default:
 		s.Handler.ServeHTTP(httptest.NewRecorder(), request.WithContext(context.WithoutCancel(request.Context())))
-		s3mock.WriteError(response, http.StatusInternalServerError, "InternalError")
+		if fault.kind == "refused" {
+			s3mock.WriteError(response, http.StatusBadRequest, "InvalidRequest")
+		} else {
+			s3mock.WriteError(response, http.StatusInternalServerError, "InternalError")
+		}
 	}
 }
 
@@ -151,7 +156,18 @@ func TestSmallPutOutlastsAFaultAtEachWriteToTheStore(t *testing.T) {
 	}
 }
 
-func runSmallPutFaults(t *testing.T, leaderFault, kind string) {
+// faultCluster has one worker, and the dataset events.
+type faultCluster struct {
+	workspace
+	cluster *localcluster.Cluster
+	gateway node
+	store   *faultyStore
+	links   *schedulerLinks
+}
+
+func startFaultCluster(t *testing.T, extraSettings map[string]string) faultCluster {
+	settings := map[string]string{"cycle": "100ms", "heartbeat_interval": "1s"}
+	maps.Copy(settings, extraSettings)
 	w := newWorkspace(t)
 	mock, err := s3mock.New(s3mock.Config{Directory: t.TempDir(), Delay: 25 * time.Millisecond})
 	require.NoError(t, err)
@@ -160,12 +176,18 @@ func runSmallPutFaults(t *testing.T, leaderFault, kind string) {
 	server := httptest.NewServer(store)
 	t.Cleanup(server.Close)
 	cluster, gateway := w.openCluster(localcluster.Config{
-		OriginURL: "s3://archive/chunks", Settings: map[string]string{"cycle": "100ms", "heartbeat_interval": "1s"},
+		OriginURL: "s3://archive/chunks", Settings: settings,
 		GetEnvironment:   func(*localcluster.Node) []string { return s3mock.ListClientVariables(server.URL) },
 		RouteToScheduler: func(from, to *localcluster.Node) (string, error) { return links.routeToScheduler(t, from, to) },
 	})
 	addNode(t, cluster, newWorkerSpec())
 	w.runCommand("dataset create events --replicas 1")
+	return faultCluster{w, cluster, gateway, store, links}
+}
+
+func runSmallPutFaults(t *testing.T, leaderFault, kind string) {
+	f := startFaultCluster(t, nil)
+	w, cluster, gateway, store, links := f.workspace, f.cluster, f.gateway, f.store, f.links
 	revision := 0
 	putRevision := func(flags string) error {
 		revision++

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -89,6 +90,23 @@ func TestSubmissionWithContentIsStoredOnlyIfEveryGuardHolds(t *testing.T) {
 	})
 	assert.Contains(t, body, "would replace")
 	requireObjectCount(1)
+
+	// The visible bytes need a new version only once their object is damaged.
+	chunks := w.runCommand("chunk list events --json")
+	resubmit := func() {
+		status, body = submit(admin, func(request *pb.SubmitChangeRequest) { request.Change.BasedOn = new(w.getStatus().Snapshot) })
+		require.Equal(t, http.StatusOK, status, body)
+	}
+	resubmit()
+	assert.NotContains(t, body, "addedCount")
+	assert.Equal(t, chunks, w.runCommand("chunk list events --json"))
+	requireObjectCount(1)
+	paths, err := filepath.Glob(w.getPath("cluster/data/origin/*/events/*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(paths[0]))
+	require.NoError(t, os.WriteFile(paths[0], []byte(buildRows(0, 100, 2)), 0o644))
+	resubmit()
+	requireObjectCount(2)
 }
 
 // A rerun uses the separate upload, whose request must have the same hash as the first run's.

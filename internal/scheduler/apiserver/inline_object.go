@@ -33,10 +33,11 @@ func (s *apiService) submitInlineObject(ctx context.Context, message *pb.SubmitC
 	if err := completeInlineRequest(request, object, message.GetDryRun()); err != nil {
 		return nil, err
 	}
-	return s.submitter.SubmitWithObject(ctx, message, request, func(ctx context.Context, request *pb.ChangeRequest, token string) error {
+	store := func(ctx context.Context, request *pb.ChangeRequest, token string, onWrite func()) error {
 		object.Token = token
-		return s.storeInlineObject(ctx, request, object, message.GetRequiresNewVersion())
-	})
+		return s.storeInlineObject(ctx, request, object, message.GetRequiresNewVersion(), onWrite)
+	}
+	return s.submitter.SubmitWithObject(ctx, message, request, store)
 }
 
 // completeInlineRequest reduces the addition to its range, its format, and the object's size and SHA-256.
@@ -59,15 +60,19 @@ func completeInlineRequest(request *pb.ChangeRequest, object *origin.SmallObject
 }
 
 // storeInlineObject implements submission.StoreFunc.
-func (s *apiService) storeInlineObject(ctx context.Context, request *pb.ChangeRequest, object *origin.SmallObject, requiresNewVersion bool) error {
+func (s *apiService) storeInlineObject(
+	ctx context.Context, request *pb.ChangeRequest, object *origin.SmallObject, requiresNewVersion bool, onWrite func(),
+) error {
 	if err := authorizeDataset(ctx, request.GetDataset()); err != nil {
 		return err
 	}
+	var visibleURL string
 	definition, err := driver.ReadAsLeader(s.driver, func(view driver.View) (*pb.Dataset, error) {
 		dataset, err := view.Catalog().RequireDataset(request.GetDataset())
 		if err != nil {
 			return nil, err
 		}
+		visibleURL = findVisibleURL(dataset, request.Add[0])
 		return view.Core.DescribeDataset(dataset), nil
 	})
 	if err != nil {
@@ -77,10 +82,16 @@ func (s *apiService) storeInlineObject(ctx context.Context, request *pb.ChangeRe
 	if err != nil {
 		return err
 	}
+	if visibleURL != "" && !requiresNewVersion && s.objects.HasContent(ctx, visibleURL, object.Content) {
+		// Under a new name, the same bytes would become a new version. That is only needed to replace a lost object.
+		request.Add[0].Url = visibleURL
+		return s.previewInlineChange(ctx, request, description, false)
+	}
 	var refusal error
 	err = s.origins.StoreObject(ctx, object, func(objectURL string) error {
 		request.Add[0].Url = objectURL
 		if refusal = s.previewInlineChange(ctx, request, description, requiresNewVersion); refusal == nil {
+			onWrite()
 			s.objectCache.Distribute(objectURL, object.Content)
 		}
 		return refusal
@@ -89,6 +100,16 @@ func (s *apiService) storeInlineObject(ctx context.Context, request *pb.ChangeRe
 		return s.objects.HandleUploadFailure(err)
 	}
 	return err
+}
+
+// findVisibleURL returns that of the visible version with the range and the bytes of chunk, or "".
+func findVisibleURL(dataset catalog.Dataset, chunk *pb.ChunkSpec) string {
+	visible := dataset.FindVisible(chunk.GetStart())
+	if visible.IsZero() || visible.Start() != chunk.GetStart() || visible.End() != chunk.GetEnd() ||
+		hex.EncodeToString(visible.SHA256Bytes()) != chunk.GetSha256() {
+		return ""
+	}
+	return visible.URL()
 }
 
 // describeInlineObject validates content, and replaces the addition by its full description.

@@ -1,6 +1,7 @@
 package objectcheck
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -148,6 +149,16 @@ func (c *Checker) isObjectAtFault(check objectcore.Check, err error) bool {
 // CheckObjectSize returns nil if the origin serves object with its size.
 func (c *Checker) CheckObjectSize(object *pb.ChunkSpec) error {
 	return c.readObject(c.process.Context, objectcore.Check{StoredChunk: objectcore.StoredChunk{Spec: object}}, &pb.ObjectReport{})
+}
+
+// HasContent reports whether a read of the object at objectURL succeeds, and returns exactly content.
+func (c *Checker) HasContent(ctx context.Context, objectURL string, content []byte) bool {
+	object, err := c.openObject(ctx, &pb.ChunkSpec{Url: objectURL, Size: int64(len(content))})
+	stored := make([]byte, len(content))
+	if err == nil {
+		_, err = object.ReadAt(stored, 0)
+	}
+	return err == nil && bytes.Equal(stored, content)
 }
 
 // newRateMonitor passes the size of each write to newProgressMonitor.

@@ -7,23 +7,31 @@ import (
 	"encoding/base32"
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/apicall"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file submits a change whose object has arrived with it. The object is in the origin before the
 // submission enters the log, so no leader can acknowledge or decide a change that lacks it.
 
+// registrationTimeout outlasts an election.
+const registrationTimeout = time.Minute
+
 // StoreFunc replaces CheckFunc for such a request. It completes the request's addition, and stores the
-// object under a name that ends in token.
-type StoreFunc func(ctx context.Context, request *pb.ChangeRequest, token string) error
+// object under a name that ends in token. It calls onWrite before each write, once the addition has that URL.
+type StoreFunc func(ctx context.Context, request *pb.ChangeRequest, token string, onWrite func()) error
 
 // SubmitWithObject is SubmitChanges for one request, which it modifies. The addition has its SHA-256, and no URL.
 func (s *Submitter) SubmitWithObject(ctx context.Context, message Request, request *pb.ChangeRequest, store StoreFunc) ([]Answer, error) {
-	return s.submitChanges(ctx, message, []*pb.ChangeRequest{request}, func(ctx context.Context, checked *submission) error {
+	var registration *pb.CatalogEffect
+	answers, err := s.submitChanges(ctx, message, []*pb.ChangeRequest{request}, func(ctx context.Context, checked *submission) error {
 		checked.hasObject = true
 		// A call for another cluster commits nothing, so its object would have no registration.
 		if _, err := driver.ReadLocal(s.driver, func(view driver.View) (any, error) {
@@ -32,14 +40,30 @@ func (s *Submitter) SubmitWithObject(ctx context.Context, message Request, reque
 			return err
 		}
 		token := s.deriveToken(checked)
-		if err := store(ctx, request, token); err != nil {
-			return err
-		}
-		chunk := request.GetAdd()[0]
-		registration := &pb.AddUpload{ContentUrl: strings.TrimSuffix(chunk.GetUrl(), "."+token), Token: token, Size: chunk.GetSize(), IsStored: true}
-		checked.registration = &pb.CatalogEffect{Effect: &pb.CatalogEffect_AddUpload{AddUpload: registration}}
-		return nil
+		return store(ctx, request, token, func() {
+			chunk := request.GetAdd()[0]
+			registration = &pb.CatalogEffect{Effect: &pb.CatalogEffect_AddUpload{AddUpload: &pb.AddUpload{
+				ContentUrl: strings.TrimSuffix(chunk.GetUrl(), "."+token), Token: token, Size: chunk.GetSize(), IsStored: true,
+			}}}
+			checked.registration = registration
+		})
 	})
+	if err != nil && registration != nil {
+		caller := apicall.GetCaller(ctx)
+		s.process.Go(func() { s.registerAbandonedObject(caller, registration) })
+	}
+	return answers, err
+}
+
+// registerAbandonedObject lets `origin gc` find the object of a call that has ended without its commit, and may never
+// be repeated. Only a failure of this process, or a long one of the cluster, leaves that object unknown.
+func (s *Submitter) registerAbandonedObject(caller pki.Identity, registration *pb.CatalogEffect) {
+	ctx, cancel := context.WithTimeout(apicall.WithCaller(s.process.Context, caller), registrationTimeout)
+	defer cancel()
+	if _, err := s.committer.CommitOnAnyLeader(ctx, placement.NewEffectCommand(registration), true); err != nil {
+		s.process.Logger.Warn("cannot register the object of an interrupted call, so `origin gc` may not know it",
+			"url", registration.GetAddUpload().GetContentUrl()+"."+registration.GetAddUpload().GetToken(), "error", err)
+	}
 }
 
 // deriveToken gives all attempts of a call one name, so that a retry registers what an interrupted attempt has stored.
