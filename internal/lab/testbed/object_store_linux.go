@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -43,7 +44,7 @@ const (
 type objectStore struct {
 	url   string
 	mutex sync.Mutex
-	// requestCounts is by the kind of request, such as "archive PUT".
+	// requestCounts is by the kind of request, such as "archive PUT". It also has the archive's bytes, by directory.
 	requestCounts map[string]int
 }
 
@@ -128,6 +129,11 @@ func (s *objectStore) countRequest(request *http.Request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.requestCounts[area+method]++
+	if method == http.MethodPut && area == "archive " {
+		kind := path.Base(path.Dir(request.URL.Path))
+		s.requestCounts["archive bytes in "+kind] += int(request.ContentLength)
+		s.requestCounts["archive objects in "+kind]++
+	}
 }
 
 // takeRequestCounts returns those since the last call.

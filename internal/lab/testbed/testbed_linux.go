@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/fathom-archive/chunksched/client"
@@ -25,6 +26,9 @@ const (
 	waitTimeout = 5 * time.Minute
 	// idleTime lets the connections and the relay lists of a new cluster settle.
 	idleTime = 5 * time.Second
+
+	// electionIdleTime lets leadership move after an election.
+	electionIdleTime = time.Minute
 
 	threeSites = `
   - {name: america, share: 1, round_trip: {europe: 90ms, asia: 180ms}}
@@ -44,6 +48,7 @@ sites: %s`
 
 type options struct {
 	binary, checksums, leader, logDirectory string
+	electedLeader                           string
 	workerCount                             int
 	settings                                map[string]string
 	hasOneSite                              bool
@@ -164,11 +169,48 @@ func (t *testbed) startCluster(ctx context.Context) error {
 	if t.client, err = client.New(config); err != nil {
 		return err
 	}
+	if t.electedLeader != "" {
+		return t.electLeader(ctx)
+	}
 	if t.leader != "" {
 		if _, err := t.client.TransferLeader(ctx, t.leader); err != nil {
 			return fmt.Errorf("transfer the leadership to %s: %w", t.leader, err)
 		}
 	}
 	ctxtime.Sleep(ctx, idleTime)
+	return ctx.Err()
+}
+
+// electLeader pauses each other leader until it is replaced. A transfer would pin the leadership.
+func (t *testbed) electLeader(ctx context.Context) error {
+	if t.processes[t.electedLeader] == nil {
+		return fmt.Errorf("--elect is %q: expected the name of a scheduler", t.electedLeader)
+	}
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	waitForOtherLeader := func(former string) (leader string) {
+		ctxtime.Poll(ctx, servedPollInterval, func() bool {
+			status, _ := t.client.GetStatus(ctx) // The poll outlasts an election.
+			leader = status.GetLeader()
+			return leader != "" && leader != former
+		})
+		return leader
+	}
+	for leader := waitForOtherLeader(""); leader != t.electedLeader && ctx.Err() == nil; {
+		process := t.processes[leader].Process
+		if err := process.Signal(syscall.SIGSTOP); err != nil {
+			return err
+		}
+		leader = waitForOtherLeader(leader)
+		if err := process.Signal(syscall.SIGCONT); err != nil {
+			return err
+		}
+		if leader != t.electedLeader {
+			ctxtime.Sleep(ctx, idleTime)
+			leader = waitForOtherLeader("")
+		}
+	}
+	ctxtime.Sleep(ctx, electionIdleTime)
+	fmt.Printf("%s after the election of %s, %s leads\n", electionIdleTime, t.electedLeader, waitForOtherLeader(""))
 	return ctx.Err()
 }
