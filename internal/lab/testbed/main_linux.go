@@ -42,7 +42,7 @@ func bindExperiment(
 		"transfer the leadership to `NAME`; empty leaves the choice to the cluster",
 	)
 	flags.StringVar(&o.electedLeader, "elect", "",
-		"in place of --leader, pause leaders until `NAME` wins an election, and start 60 s later")
+		"in place of --leader, pause schedulers until `NAME` wins an election, and start 60 s later")
 	flags.BoolVar(&o.hasOneSite, "one-site", false, "put every host at the first site")
 	flags.StringVar(&o.logDirectory, "logs", "", "write the nodes' logs to `DIR`")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 
 	// electionIdleTime lets leadership move after an election.
 	electionIdleTime = time.Minute
+	// rivalPauseTime exceeds the timeout of a request, so that the rival cannot catch up from its socket.
+	rivalPauseTime = 15 * time.Second
 
 	threeSites = `
   - {name: america, share: 1, round_trip: {europe: 90ms, asia: 180ms}}
@@ -181,7 +184,8 @@ func (t *testbed) startCluster(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// electLeader pauses each other leader until it is replaced. A transfer would pin the leadership.
+// electLeader pauses the third scheduler until its log is too short to win, and then the leader. A transfer would pin
+// the leadership.
 func (t *testbed) electLeader(ctx context.Context) error {
 	if t.processes[t.electedLeader] == nil {
 		return fmt.Errorf("--elect is %q: expected the name of a scheduler", t.electedLeader)
@@ -197,17 +201,16 @@ func (t *testbed) electLeader(ctx context.Context) error {
 		return leader
 	}
 	for leader := waitForOtherLeader(""); leader != t.electedLeader && ctx.Err() == nil; {
-		process := t.processes[leader].Process
-		if err := process.Signal(syscall.SIGSTOP); err != nil {
-			return err
-		}
+		rivalIndex := slices.IndexFunc(t.inventory.Schedulers, func(node inventory.Node) bool {
+			return node.Name != leader && node.Name != t.electedLeader
+		})
+		former, rival := t.processes[leader].Process, t.processes[t.inventory.Schedulers[rivalIndex].Name].Process
+		err := rival.Signal(syscall.SIGSTOP)
+		ctxtime.Sleep(ctx, rivalPauseTime)
+		err = errors.Join(err, former.Signal(syscall.SIGSTOP), rival.Signal(syscall.SIGCONT))
 		leader = waitForOtherLeader(leader)
-		if err := process.Signal(syscall.SIGCONT); err != nil {
+		if err := errors.Join(err, former.Signal(syscall.SIGCONT)); err != nil {
 			return err
-		}
-		if leader != t.electedLeader {
-			ctxtime.Sleep(ctx, idleTime)
-			leader = waitForOtherLeader("")
 		}
 	}
 	ctxtime.Sleep(ctx, electionIdleTime)
