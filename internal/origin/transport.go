@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
 
 const (
@@ -34,7 +35,7 @@ func NewHTTPClient(credentials *pki.Credentials) *http.Client {
 
 // NewProxiedHTTPClient is NewHTTPClient through an HTTP proxy, unless proxy is nil.
 func NewProxiedHTTPClient(credentials *pki.Credentials, proxy *url.URL) *http.Client {
-	dialer := &net.Dialer{Timeout: dialTimeout}
+	dialer := &net.Dialer{Timeout: dialTimeout, Control: socket.WidenReceiveWindow}
 	sessions := tls.NewLRUClientSessionCache(8)
 	// The custom dialers select HTTP/1.1, where cancelling a request stops its transfer.
 	transport := &http.Transport{

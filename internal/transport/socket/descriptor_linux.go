@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"net"
 	"os"
 	"syscall"
@@ -106,4 +107,17 @@ func PreferBBR(connectionOrListener any) {
 	ControlDescriptor(connectionOrListener, func(descriptor int) {
 		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // The default then stays.
 	})
+}
+
+// WidenReceiveWindow is a net.Dialer.Control that lets the receive window grow as fast as the sender's slow start. With
+// the default buffer, it can stay at 64 KiB for several round trips (journal/part-download-phases.md). A high
+// SO_RCVLOWAT enlarges the buffer for good. Unlike SO_RCVBUF, it keeps autotuning on, and rmem_max does not limit it.
+func WidenReceiveWindow(_, _ string, connection syscall.RawConn) (err error) {
+	const windowBytes = 1 << 20
+	controlErr := connection.Control(func(descriptor uintptr) {
+		if unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, windowBytes) == nil {
+			err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+		}
+	})
+	return cmp.Or(controlErr, err)
 }

@@ -4,6 +4,7 @@ package socket
 
 import (
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -30,3 +31,6 @@ func MeasureSendState(net.Conn) SendState { return SendState{} }
 
 // PreferBBR has no effect, because only Linux is supported.
 func PreferBBR(any) {}
+
+// WidenReceiveWindow has no effect, because only Linux is supported.
+func WidenReceiveWindow(_, _ string, _ syscall.RawConn) error { return nil }
