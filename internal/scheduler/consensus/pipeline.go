@@ -1,7 +1,10 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 )
@@ -12,6 +15,9 @@ import (
 const (
 	// maxPipelinedRequests bounds the queue of a follower with a slow disk, which syncs once for each request.
 	maxPipelinedRequests = 32
+	// Beyond maxUnpacedRequests in flight, the rest of that limit is spread over a round trip. A steady load would
+	// otherwise use it up in a burst, and then send nothing until the first response.
+	maxUnpacedRequests = 8
 	// maxRequestEntries is raft.Config.MaxAppendEntries.
 	maxRequestEntries = 64
 )
@@ -25,6 +31,10 @@ type appendPipeline struct {
 	cancel    context.CancelFunc
 	// sendSlot is held during each request, which can block. It keeps a notice behind the entries that it names.
 	sendSlot chan struct{}
+	// sentAt is the time of the last request. sendSlot guards it.
+	sentAt time.Time
+	// inFlightCount counts the requests without a response. minRoundTrip is zero before the first response.
+	inFlightCount, minRoundTrip atomic.Int64
 }
 
 func (t *transport) AppendEntriesPipeline(id raft.ServerID, target raft.ServerAddress) (raft.AppendPipeline, error) {
@@ -52,18 +62,36 @@ func (p *appendPipeline) AppendEntries(request *raft.AppendEntriesRequest, respo
 		// Raft sends the rest only after the next append, or after CommitTimeout.
 		p.node.proposeBarrier()
 	}
-	p.sendSlot <- struct{}{}
+	p.acquireSendSlot()
 	defer func() { <-p.sendSlot }()
 	p.follower.progress.recordRequest(request)
+	return p.sendRequest(request, response)
+}
+
+// acquireSendSlot returns once the next request may be sent.
+func (p *appendPipeline) acquireSendSlot() {
+	p.sendSlot <- struct{}{}
+	if p.inFlightCount.Load() >= maxUnpacedRequests {
+		interval := time.Duration(p.minRoundTrip.Load()) / (maxPipelinedRequests - maxUnpacedRequests)
+		time.Sleep(interval - time.Since(p.sentAt))
+	}
+}
+
+// sendRequest requires sendSlot. An error ends the pipeline.
+func (p *appendPipeline) sendRequest(
+	request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
+) (raft.AppendFuture, error) {
+	p.sentAt = time.Now()
+	p.inFlightCount.Add(1)
 	return p.inner.AppendEntries(request, response)
 }
 
 func (p *appendPipeline) sendCommitNotice() {
-	p.sendSlot <- struct{}{}
+	p.acquireSendSlot()
 	defer func() { <-p.sendSlot }()
 	if notice := p.follower.progress.takeCommitNotice(); notice != nil {
 		// Raft's next request fails too.
-		_, _ = p.inner.AppendEntries(notice, new(raft.AppendEntriesResponse))
+		_, _ = p.sendRequest(notice, new(raft.AppendEntriesResponse))
 	}
 }
 
@@ -77,6 +105,9 @@ func (p *appendPipeline) forwardResponses(ctx context.Context) {
 			return
 		case future = <-p.inner.Consumer():
 		}
+		p.inFlightCount.Add(-1)
+		roundTrip := int64(time.Since(future.Start()))
+		p.minRoundTrip.Store(min(cmp.Or(p.minRoundTrip.Load(), roundTrip), roundTrip))
 		if hasSucceeded = future.Error() == nil && future.Response().Success; hasSucceeded {
 			p.follower.progress.recordAcknowledgement(future.Request())
 		}

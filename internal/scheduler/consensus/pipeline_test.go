@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -46,5 +47,29 @@ func TestBurstAboveTheRequestLimitsWaitsForNoTimer(t *testing.T) {
 		_, err := last.Wait(t.Context())
 		require.NoError(t, err)
 		require.Less(t, time.Since(startedAt), minElectionTimeout)
+	})
+}
+
+func TestSteadyProposalsAboveThePipelineLimitCommitInAboutOneRoundTrip(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const roundTrip = 180 * time.Millisecond
+		c.network.setRoundTrip(roundTrip)
+		c.startAll()
+		time.Sleep(2 * settleTime)
+		leader := c.waitForLeader(testNames...)
+		latencies := make([]time.Duration, 400)
+		var proposers sync.WaitGroup
+		for index := range latencies {
+			proposers.Go(func() {
+				startedAt := time.Now()
+				_, err := leader.Propose(fmt.Append(nil, index)).Wait(t.Context())
+				assert.NoError(t, err)
+				latencies[index] = time.Since(startedAt)
+			})
+			time.Sleep(2500 * time.Microsecond)
+		}
+		proposers.Wait()
+		t.Log("the longest commit took", slices.Max(latencies))
+		assert.Less(t, slices.Max(latencies), roundTrip*5/4)
 	})
 }
