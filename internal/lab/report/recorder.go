@@ -133,6 +133,13 @@ func (r *Recorder) finishChange(change *scenario.Change, now time.Duration) {
 	}
 }
 
+// CountCompaction records that one has become visible.
+func (r *Recorder) CountCompaction() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.Compactions++
+}
+
 // ObserveTimeOverBound records a finished change's time over its lower bound.
 func (r *Recorder) ObserveTimeOverBound(ratio float64) {
 	r.mutex.Lock()

@@ -39,6 +39,9 @@ type Report struct {
 	BurstSeconds      Distribution `json:"burst_seconds"`
 	// ReorganizationSeconds is the same for the background reorganizations.
 	ReorganizationSeconds Distribution `json:"reorganization_seconds"`
+	// Compactions counts the visible ones. VisibleChunksPeak is sampled. Only sim has these.
+	Compactions       int   `json:"compactions,omitempty"`
+	VisibleChunksPeak int64 `json:"visible_chunks_peak,omitempty"`
 	// TimeOverBound is each change's time over its lower bound; see command randomfleets. Only sim has it.
 	TimeOverBound Distribution `json:"time_over_bound"`
 	// RepairSeconds lasts from a replica's permanent loss until its chunk has its floor.
@@ -206,6 +209,9 @@ func (r *Report) formatRows() []row {
 		{"remote reads", fmt.Sprintf("%.3g%%", 100*r.RemoteReadFraction)},
 		{"cycle time", r.CycleSeconds.String()},
 		{"wall time", formatSeconds(r.WallSeconds)},
+	}
+	if r.Compactions > 0 {
+		rows = append(rows, row{"compactions", fmt.Sprintf("%d; at most %d visible chunks", r.Compactions, r.VisibleChunksPeak)})
 	}
 	if r.MaxUplinkUse > 0 {
 		rows = append(rows, row{"peak uplink use", fmt.Sprintf("%.3f", r.MaxUplinkUse)})

@@ -13,6 +13,7 @@ type Gauges struct {
 	PartBytes, FreeBytes int64
 	// WatermarkAgeSeconds is the time since the first commit above the watermark.
 	WatermarkAgeSeconds float64
+	VisibleChunks       int64
 }
 
 // Sample is one point of a run's time series.
@@ -53,6 +54,7 @@ func (r *Recorder) AddSample(gauges Gauges, now time.Duration) {
 		return
 	}
 	r.report.Parts.observeGauges(gauges)
+	r.report.VisibleChunksPeak = max(r.report.VisibleChunksPeak, gauges.VisibleChunks)
 	r.sampledLatencies = append(r.sampledLatencies, latencies)
 	sample := Sample{
 		Gauges: gauges, Seconds: (now - r.start).Seconds(),

@@ -86,11 +86,11 @@ func (c *Catalog) ApplyEvent(event Event) ([]*Change, error) {
 		}
 		slot := c.getSlotByRank(c.correctionZipf.drawRank(random, len(c.ranking)))
 		return []*Change{c.correctSlots(event, []int32{slot})}, nil
-	case (event.Background || event.Action == ReorganizeHead) && len(c.keyOrder[dataset]) == 0:
+	case (event.Background || event.Action == ReorganizeHead) && len(c.keyOrder[dataset]) == c.countFinalChunks(dataset):
 		return nil, nil
 	case event.Action == ReorganizeHead:
 		order := c.keyOrder[dataset]
-		return []*Change{c.correctSlots(event, order[max(0, len(order)-event.Count):])}, nil
+		return []*Change{c.correctSlots(event, order[max(c.countFinalChunks(dataset), len(order)-event.Count):])}, nil
 	case event.Count > len(c.keyOrder[dataset]):
 		return nil, newLineError(event.Line, "%s: count %d exceeds the %d chunks of dataset %q",
 			event.Action, event.Count, len(c.keyOrder[dataset]), c.scenario.Datasets[dataset].Name)
@@ -153,7 +153,7 @@ func (c *Catalog) appendChunks(event Event, dataset int, random *rand.Rand) []*C
 	changes := make([]*Change, event.Count)
 	for index := range changes {
 		slot := c.appendChunk(dataset, random)
-		if !c.scenario.isReadByRecency(dataset) {
+		if !c.scenario.isReadByRecency(dataset) && c.scenario.Datasets[dataset].Writer == nil {
 			c.insertRank(slot, random)
 		}
 		changes[index] = c.newChange(event, []Chunk{c.chunks[slot]}, nil)

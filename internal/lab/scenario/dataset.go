@@ -15,6 +15,10 @@ type Dataset struct {
 	ChunkSize      int64
 	ChunkSizeSigma float64
 	Replicas       int
+	// AppendRate adds to Scenario.Appends.
+	AppendRate float64
+	// Writer is nil unless the dataset has a head.
+	Writer *Writer
 }
 
 // DatasetRange holds Count consecutive indexes into Scenario.Datasets.
@@ -53,6 +57,8 @@ func (s *Scenario) decodeDataset(node *yaml.Node) error {
 		"chunk_size":       bindSize(&dataset.ChunkSize),
 		"chunk_size_sigma": bindFloat(&dataset.ChunkSizeSigma, 0, 4),
 		"replicas":         bindInt(&dataset.Replicas, 1, maxReplicas),
+		"append_rate":      bindRate(&dataset.AppendRate),
+		"writer":           dataset.decodeWriter,
 	}, "name", "chunks", "chunk_size")
 	if err != nil {
 		return err
@@ -85,6 +91,9 @@ func (s *Scenario) validateDatasetNames() error {
 		if s.FindDatasets(name).Count == 0 {
 			return fmt.Errorf("dataset: no dataset is named %q", name)
 		}
+	}
+	if s.Corrections.Dataset != "" {
+		return s.checkWithoutWriter(s.Corrections.Dataset, "corrections")
 	}
 	return nil
 }

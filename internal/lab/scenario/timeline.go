@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -35,7 +34,7 @@ func (s *Scenario) BuildTimeline() []Event {
 		s.drawArrivals("drains", s.Churn.Drains, Event{Action: DrainWorkers}),
 		s.drawArrivals("corrections", s.Corrections.Rate, Event{Action: CorrectChunks, Dataset: s.Corrections.Dataset}),
 		s.drawArrivals("appends", s.Appends.Rate, Event{Action: AppendChunks, Dataset: s.Appends.Dataset}),
-		s.drawReorganizations())
+		s.drawReorganizations(s.Reorganizations, ""), s.drawDatasetArrivals())
 	slices.SortStableFunc(timeline, CompareEventTimes)
 	return timeline
 }
@@ -66,13 +65,4 @@ func (s *Scenario) drawArrivals(stream string, rate float64, template Event) []E
 		})
 	}
 	return arrivals
-}
-
-func (s *Scenario) drawReorganizations() []Event {
-	spec, random := s.Reorganizations, s.NewRandom("reorganization depths")
-	events := s.drawArrivals("reorganizations", spec.Rate, Event{Action: ReorganizeHead, Dataset: spec.Dataset})
-	for index := range events {
-		events[index].Count = min(spec.Depth, int(math.Pow(float64(spec.Depth+1), random.Float64())))
-	}
-	return events
 }

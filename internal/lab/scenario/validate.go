@@ -29,6 +29,12 @@ func (s *Scenario) validate() error {
 	workerCount += s.Churn.Joins * seconds
 	chunkCount += s.Appends.Rate * seconds
 	eventCount := seconds * (s.Churn.Joins + s.Churn.Crashes + s.Churn.Drains + s.Churn.Restarts + s.Corrections.Rate + s.Appends.Rate + s.Reorganizations.Rate)
+	for _, dataset := range s.Datasets {
+		chunkCount, eventCount = chunkCount+dataset.AppendRate*seconds, eventCount+dataset.AppendRate*seconds
+		if dataset.Writer != nil {
+			eventCount += dataset.Writer.ReorganizationRate * seconds
+		}
+	}
 	for _, event := range s.Events {
 		if err := s.validateEvent(event); err != nil {
 			return err
@@ -73,6 +79,10 @@ func (s *Scenario) validateEvent(event Event) error {
 		return newLineError(event.Line, "site: no site is named %q", event.Site)
 	case event.Action == RevertChange && !s.hasAtomicCorrectionBy(event.At):
 		return newLineError(event.Line, "revert_change needs an earlier correct_chunks event with atomic: true")
+	case event.Action == CorrectChunks || event.Action == RepartitionChunks:
+		if err := s.checkWithoutWriter(event.Dataset, string(event.Action)); err != nil {
+			return newLineError(event.Line, "%v", err)
+		}
 	}
 	return nil
 }

@@ -217,3 +217,30 @@ func TestRevertRestoresOnlyUnchangedChunks(t *testing.T) {
 	}
 	assert.Empty(t, applyEvent(Event{Action: RevertChange}))
 }
+
+func TestDatasetsHaveTheirOwnRatesAndWriters(t *testing.T) {
+	const text = `
+duration: 100s
+workers: [{count: 3, capacity: 1GB, download_budget: 1MB/s}]
+datasets:
+  - {name: slow, chunks: 1, chunk_size: 1kB, append_rate: 1/s}
+  - {name: head, count: 2, chunks: 4, chunk_size: 1kB, append_rate: 10/s, writer: {depth: 5, reorganization_rate: 2/s}}
+`
+	spec, err := Parse([]byte(text))
+	require.NoError(t, err)
+	catalog, counts := spec.NewCatalog(), map[string]int{}
+	for _, event := range spec.BuildTimeline() {
+		finalizedKey := catalog.GetFinalizedKey(spec.FindDataset(event.Dataset))
+		changes, err := catalog.ApplyEvent(event)
+		require.NoError(t, err)
+		for _, change := range changes {
+			counts[change.Dataset+" "+string(change.Action)]++
+			require.GreaterOrEqual(t, change.Add[0].Start, finalizedKey)
+		}
+	}
+	for name, expected := range map[string]int{"slow append_chunks": 100, "head-1 append_chunks": 1000, "head-2 reorganize_head": 200} {
+		require.InEpsilon(t, expected, counts[name], 0.3, name)
+	}
+	_, err = Parse([]byte(text + "events: [{at: 1s, action: correct_chunks, dataset: head, count: 1}]"))
+	require.ErrorContains(t, err, `correct_chunks cannot name dataset "head-1", which has a writer`)
+}

@@ -16,6 +16,7 @@ import (
 
 type trackedChange struct {
 	*scenario.Change
+	writerCall
 	batch *changeBatch
 	// id is zero until a submission commits.
 	id             uint64
@@ -42,6 +43,8 @@ type changeTracker struct {
 	unresolved map[uint64]*trackedChange
 	// versions is indexed by the epoch of a version ID, and then by its offset from firstIDs. Epochs without one are omitted.
 	versions [][]submittedVersion
+	// mergedVersions holds the sources of each merged object, from firstMergedObject, until it is visible.
+	mergedVersions [][]uint64
 	// parts holds the versions that the cluster has split from those.
 	parts map[uint64]submittedVersion
 	// firstIDs holds the ID at index 0 of each epoch.
@@ -146,6 +149,7 @@ func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.Snapsho
 			c.addViolation("P2", "snapshot %d shows %d of the %d additions of change %d", delta.Number, change.resolvedCount, len(change.Add), change.id)
 		}
 	}
+	c.checkWriterOrder(touched)
 	c.unserved = append(c.unserved, touched...)
 }
 
@@ -158,6 +162,10 @@ func (c *checker) checkRoot(chunk *pb.RoutingChunk) {
 
 func (c *checker) checkNewVersion(previous *snapshot.Snapshot, chunk *pb.RoutingChunk, touched []*trackedChange) []*trackedChange {
 	submitted := c.getVersion(chunk.Version)
+	if submitted.isMerged() {
+		c.checkCompaction(previous, chunk)
+		return touched
+	}
 	if c.unresolved[uint64(submitted.object)] == nil {
 		c.addViolation("P8", "snapshot %d shows version %d, which was never submitted, or was already shown or replaced", c.newest.Number(), chunk.Version)
 		return touched
@@ -212,7 +220,7 @@ func (c *checker) checkFinalState() {
 	for _, change := range c.changes {
 		// An unfinished change counts with its time until now. A finished one has no bound left.
 		change.batch.finishChange(c.s)
-		if _, err := c.newestState.Catalog().GetChange(change.id); change.isAcknowledged && err != nil {
+		if err := c.findLoss(change); change.isAcknowledged && err != nil {
 			c.addViolation("P8", "acknowledged change %d is lost: %v", change.id, err)
 		}
 	}
@@ -222,6 +230,10 @@ func (c *checker) checkFinalState() {
 	for index, dataset := range c.s.scenario.Datasets {
 		for _, expected := range c.s.catalog.ListChunks(index) {
 			shown := c.newest.Lookup(dataset.Name, expected.Start)
+			if shown != nil && c.getVersion(shown.Version).isMerged() {
+				// Its sources were final, and the writer's order makes those the newest.
+				continue
+			}
 			hasSameRange := shown != nil && shown.Start == expected.Start && shown.End == expected.End
 			if !hasSameRange || uint64(c.getVersion(shown.Version).object) != expected.Object {
 				c.addViolation("P8", "the last snapshot does not show the newest version of keys %d:%d of dataset %q", expected.Start, expected.End, dataset.Name)

@@ -88,6 +88,7 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 		c.observeRecovery(source)
 	}
 	c.checkSubmissions(entry.submitted, commit.Effects)
+	c.s.publisher.wakeWriters()
 	c.checkDecisionsAreArchived(commit.Records)
 	delta := commit.Delta
 	if delta == nil {
@@ -233,6 +234,9 @@ func (c *checker) checkServedSnapshot(gateway *gatewayHost, served *snapshot.Sna
 
 func (c *checker) measureGauges() report.Gauges {
 	gauges := report.Gauges{WatermarkAgeSeconds: c.commitTimes.GetAgeAbove(c.newestState.Watermark(), c.s.now).Seconds()}
+	for dataset := range c.newestState.Datasets() {
+		gauges.VisibleChunks += dataset.VisibleChunks()
+	}
 	for _, host := range c.s.workers {
 		if !host.hasLeft {
 			gauges.RetiredBytes += host.audit.retiredBytes

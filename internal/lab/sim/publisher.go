@@ -38,6 +38,8 @@ type publisher struct {
 	isPolling bool
 	// latestAtomic is the change that a revert_change event reverts.
 	latestAtomic *scenario.Change
+	// writers is by dataset.
+	writers map[string]*headWriter
 }
 
 type apiCall struct {
@@ -45,6 +47,8 @@ type apiCall struct {
 	// changes holds those that have no answer yet.
 	changes    []*trackedChange
 	isFinished bool
+	// writer is set if the only change waits in the leader's queue for that writer.
+	writer *headWriter
 }
 
 // publishEvent submits the changes of an event of the timeline.
@@ -73,7 +77,9 @@ func (p *publisher) publishEvent(event scenario.Event) {
 func (p *publisher) submitChanges(changes []*scenario.Change, batch *changeBatch) {
 	for _, change := range changes {
 		tracked := p.s.checker.trackChange(change, batch)
-		if len(changes) == 1 && len(change.Remove) == 0 && p.call != nil && p.isInline(tracked) && p.appendCallCount < maxAppendCalls {
+		if writer := p.findWriter(change); writer != nil {
+			writer.submitChange(tracked)
+		} else if len(changes) == 1 && len(change.Remove) == 0 && p.call != nil && p.isInline(tracked) && p.appendCallCount < maxAppendCalls {
 			p.appendCallCount++
 			p.sendCall(&apiCall{changes: []*trackedChange{tracked}})
 		} else {
@@ -91,6 +97,9 @@ func (p *publisher) buildRequest(change *trackedChange) *pb.ChangeRequest {
 	if len(change.Remove) > 0 {
 		change.base = cmp.Or(change.base, p.s.checker.newest.Number())
 		request.BasedOn = new(change.base)
+	}
+	if change.writer != nil {
+		change.completeRequest(request, change.Action)
 	}
 	if change.IsEdit() {
 		addPatches(change.Change, request)
@@ -212,19 +221,28 @@ func (p *publisher) sendCall(call *apiCall) {
 		if leader != s.log.leader {
 			return
 		}
+		if call.writer != nil {
+			call.writer.enqueueCall(leader, call, requests[0])
+			return
+		}
 		outcomes := map[*trackedChange]catalog.Outcome{}
 		entries := p.resolveChanges(leader.state, changes, requests, outcomes)
 		if len(call.datasets) > 0 {
 			entries = append(entries, &logEntry{command: s.buildDatasetCommand(leader.state)})
 		}
 		p.proposeEntries(leader, entries, outcomes, func() {
-			leader.answerOnceArchived(func() {
-				s.runAfter(s.drawLatency(leader.site, scenario.OriginSite), func() {
-					if !call.isFinished && !leader.hasCrashed {
-						p.finishCall(call, outcomes)
-					}
-				})
-			})
+			p.answerCall(leader, call, func() { p.finishCall(call, outcomes) })
+		})
+	})
+}
+
+// answerCall calls finish once the first answer to call has reached the publisher.
+func (p *publisher) answerCall(leader *schedulerProcess, call *apiCall, finish func()) {
+	leader.answerOnceArchived(func() {
+		p.s.runAfter(p.s.drawLatency(leader.site, scenario.OriginSite), func() {
+			if !call.isFinished && !leader.hasCrashed {
+				finish()
+			}
 		})
 	})
 }

@@ -91,7 +91,7 @@ func (c *checker) observeRecovery(recovered replica) {
 // checkRecoveredChanges accepts only the loss of unacknowledged submissions, and the visibility of unresolved ones.
 func (c *checker) checkRecoveredChanges(previous *snapshot.Snapshot) {
 	for _, change := range c.changes {
-		if _, err := c.newestState.Catalog().GetChange(change.id); err != nil && change.isAcknowledged {
+		if err := c.findLoss(change); err != nil && change.isAcknowledged {
 			c.addViolation("P8", "a recovery has lost acknowledged change %d: %v", change.id, err)
 		} else if err != nil {
 			change.id = 0
@@ -103,4 +103,5 @@ func (c *checker) checkRecoveredChanges(previous *snapshot.Snapshot) {
 			c.unserved = c.checkNewVersion(previous, routed, c.unserved)
 		}
 	}
+	c.checkWriterOrder(c.unserved)
 }

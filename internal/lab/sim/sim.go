@@ -189,6 +189,7 @@ func (s *simulation) describeTime() string {
 func (s *simulation) startWarmup() {
 	s.isLoaded = true
 	s.publisher.readPartSize()
+	s.publisher.startHeadWriters()
 	s.load.start()
 	s.runAfter(s.scenario.Warmup, s.startMeasurement)
 }

@@ -127,6 +127,14 @@ func (c Change) Predecessor() (predecessor Change) {
 	return predecessor
 }
 
+// Successor is the inverse of Predecessor.
+func (c Change) Successor() (successor Change) {
+	if queue := c.dataset.writerQueues[c.writer.GetName()]; queue != nil {
+		queue.Ascend(c.id+1, func(_ uint64, change Change) bool { successor = change; return false })
+	}
+	return successor
+}
+
 // awaitsPredecessor reports whether the change cannot be decided yet.
 func (c Change) awaitsPredecessor() bool {
 	predecessor := c.Predecessor()

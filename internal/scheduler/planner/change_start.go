@@ -125,6 +125,7 @@ func (t *changeTracker) postponeChange(current *changeTask, reason string, delay
 	t.extras.claimExtraSpace(current.change)
 	t.extras.claimWorkersForChange(current.change)
 	t.timers.Push(current.retryAt, current)
+	t.suspendSuccessors(current.change)
 }
 
 func (t *changeTracker) startChange(current *changeTask) {
@@ -137,11 +138,16 @@ func (t *changeTracker) startChange(current *changeTask) {
 	t.grantSpares(current)
 	t.clearStarved(current)
 	t.extras.inheritExtras(current)
+	t.wakeSuccessor(current.change)
 }
 
 // findStartBlocker returns why the change cannot start now, or "".
 func (t *changeTracker) findStartBlocker(current *changeTask) string {
 	change := current.change
+	if t.hasPostponedPredecessor(change) {
+		t.releaseClaim(current)
+		return describeWaitForPredecessor(change)
+	}
 	if len(change.Adds()) == 0 {
 		return ""
 	}

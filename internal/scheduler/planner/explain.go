@@ -103,6 +103,9 @@ func (p *Planner) ExplainChange(change placement.Change) (readyCount int, reason
 	if p.changes.wouldCancelAwaitedJoin(change) {
 		return readyCount, "waiting for the whole copies of a chunk that it removes, which engine queries need"
 	}
+	if p.changes.awaitsPredecessor(change) {
+		return readyCount, describeWaitForPredecessor(change)
+	}
 	return readyCount, "about to become visible"
 }
 
