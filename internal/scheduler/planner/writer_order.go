@@ -30,9 +30,13 @@ func describeWaitForPredecessor(change placement.Change) string {
 	return fmt.Sprintf("waiting for change %d, which its writer submitted before it", change.Predecessor().ID())
 }
 
+// hasPostponedPredecessor also holds while one that was suspended for lack of space tries again, so that it tries alone.
 func (t *changeTracker) hasPostponedPredecessor(change placement.Change) bool {
 	predecessor := t.findTask(change.Predecessor())
-	return predecessor != nil && !predecessor.isStarted && predecessor.waitingReason != ""
+	if predecessor != nil && predecessor.isStarted {
+		return predecessor.backoffCount > 0 && !predecessor.isReady()
+	}
+	return predecessor != nil && predecessor.waitingReason != ""
 }
 
 // suspendSuccessors follows the postponement of a change. Only the first postponed one of a writer visits the others.
