@@ -132,7 +132,12 @@ func correctFirstChunk(ctx context.Context, publisher *client.Client, revision i
 		}
 		rows = bytes.Replace(rows, []byte(`"value":`), fmt.Appendf(nil, `"revision%d":1,"value":`, revision), 1)
 		object := client.Object{End: chunk.Chunk.End, Content: bytes.NewReader(rows), Size: int64(len(rows))}
-		_, err = publisher.Put(ctx, "chain", object, client.PutOptions{ChangeOptions: client.ChangeOptions{BasedOn: snapshot}})
+		_, err = publisher.Put(
+			ctx,
+			"chain",
+			object,
+			client.PutOptions{ChangeOptions: client.ChangeOptions{BasedOn: snapshot}},
+		)
 		return err
 	}
 	return nil
@@ -152,7 +157,13 @@ func TestFollowersMirrorAChainThroughFaults(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	chain := fakechain.New(fakechain.Config{Seed: 2, RowsPerBlock: followedRowsPerBlock, ReorganizationShare: 0.15})
-	ingester := ingest.Ingester{Client: publisher, Dataset: "chain", Writer: "node", Chain: chain, Interval: 100 * time.Millisecond}
+	ingester := ingest.Ingester{
+		Client:   publisher,
+		Dataset:  "chain",
+		Writer:   "node",
+		Chain:    chain,
+		Interval: 100 * time.Millisecond,
+	}
 	var writtenKey, compactionCount atomic.Int64
 	ingester.OnCall = func(*client.HeadCall, int64, bool) { writtenKey.Store(chain.GetEnd()) }
 	tasks.Go(func() { assert.ErrorIs(t, ingester.Run(ctx), context.Canceled) })
@@ -173,7 +184,10 @@ func TestFollowersMirrorAChainThroughFaults(t *testing.T) {
 	}
 	followers := []*checkedFollower{
 		{stallDuration: time.Millisecond},
-		{stallDuration: time.Second, Mirror: mirror.Mirror{Query: client.Query{Where: []string{"address:0x01,0x02,0x03"}}}},
+		{
+			stallDuration: time.Second,
+			Mirror:        mirror.Mirror{Query: client.Query{Where: []string{"address:0x01,0x02,0x03"}}},
+		},
 		{stallDuration: 3 * time.Second, Mirror: mirror.Mirror{Query: client.Query{From: 3}}},
 		{stallDuration: 20 * time.Second},
 	}
@@ -186,7 +200,8 @@ func TestFollowersMirrorAChainThroughFaults(t *testing.T) {
 	waitForFollowers := func(waited []*checkedFollower) {
 		key := writtenKey.Load() + 5
 		waitUntil(t, fmt.Sprint("the followers pass key ", key), func() bool {
-			return t.Failed() || !slices.ContainsFunc(waited, func(f *checkedFollower) bool { return f.nextKey.Load() < key })
+			return t.Failed() ||
+				!slices.ContainsFunc(waited, func(f *checkedFollower) bool { return f.nextKey.Load() < key })
 		})
 	}
 	for _, role := range []string{"gateway-1", "worker-1", "leader", "gateway-2"} {
@@ -229,4 +244,60 @@ func TestExampleFollowsItsChain(t *testing.T) {
 		_, rest, _ := strings.Cut(readFile(t, follower.outputPath), "voids the blocks")
 		return strings.Contains(rest, "has one fork of")
 	})
+}
+
+func TestCompactionVoidsNothingBeyondTheRetentionAndARestart(t *testing.T) {
+	w := newWorkspace(t)
+	arguments := []string{
+		"--workers",
+		"3",
+		"--gateways",
+		"1",
+		"--set",
+		"grace_window=6s",
+		"--set",
+		"max_query_duration=2s",
+	}
+	dev := w.startDev(append(arguments, "--set", "heartbeat_interval=500ms")...)
+	w.runCommand("dataset create events")
+	putChunk := func(start, revision int) {
+		w.writeFile("rows.jsonl", buildRows(start, start+10, revision))
+		w.runCommand("chunk put events rows.jsonl --range %d:%d --force --wait", start, start+10)
+	}
+	readBatch := func(cursor string) *client.Batch {
+		gateways, err := client.Open(w.getPath("cluster", "client.yaml"))
+		require.NoError(t, err)
+		defer gateways.Close()
+		query := client.Query{Dataset: "events", To: client.DatasetEnd, MinSnapshot: w.getStatus().Snapshot}
+		for batch, err := range gateways.FollowRows(t.Context(), query, cursor) {
+			require.NoError(t, err)
+			if cursor != "" || batch.NextKey == 40 {
+				return batch
+			}
+		}
+		return nil
+	}
+	for start := 0; start < 40; start += 10 {
+		putChunk(start, 1)
+	}
+	first := readBatch("")
+	w.runCommand("dataset set events --finalized-key 30")
+	w.runCommand("compact events --min-age 0")
+	require.Len(t, w.listChunks(), 2)
+	putChunk(30, 2)
+	requireOnlyTheCorrection := func() {
+		batch := readBatch(first.Cursor)
+		require.Equal(t, []client.KeyRange{{Start: 30, End: 40}}, batch.Voided)
+		require.Equal(t, buildRows(30, 40, 2), string(batch.Rows))
+		require.Equal(t, new(int64(30)), batch.FinalizedKey)
+	}
+	requireOnlyTheCorrection()
+	waitUntil(t, "the first snapshot has left the history", func() bool {
+		_, stderr, _ := w.tryCommand("query events --snapshot %d", first.Snapshot)
+		return strings.Contains(stderr, "is not in the history")
+	})
+	requireOnlyTheCorrection()
+	dev.stop(t, syscall.SIGTERM)
+	w.startDev(arguments...)
+	requireOnlyTheCorrection()
 }

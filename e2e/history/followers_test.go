@@ -132,7 +132,11 @@ func (f *streamFollower) followGateway(ctx context.Context, gateway *node, minSn
 			maps.DeleteFunc(mirror, func(key int, _ []byte) bool { return marker.From <= key && key < marker.To })
 		case http.StatusPartialContent:
 			f.rows, f.cursor = maps.Clone(mirror), marker.Cursor
-			f.last.Read = read{interval: interval{startedAt, f.getTime()}, Gateway: gateway.name, Snapshot: marker.Snapshot}
+			f.last.Read = read{
+				interval: interval{startedAt, f.getTime()},
+				Gateway:  gateway.name,
+				Snapshot: marker.Snapshot,
+			}
 			f.recordBatch(marker.NextKey)
 			if minSnapshot != 0 && (marker.GapEnd != nil || f.hasReachedEnd(gateway)) {
 				return true

@@ -120,13 +120,15 @@ func showLiveHead(ctx context.Context, output io.Writer) (batchCount int, err er
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	cluster, err := localcluster.Open(localcluster.Config{Directory: directory, Settings: map[string]string{"cycle": devCycle}})
+	settings := map[string]string{"cycle": devCycle}
+	cluster, err := localcluster.Open(localcluster.Config{Directory: directory, Settings: settings})
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	worker := localcluster.NodeSpec{Role: localcluster.RoleWorker, Capacity: 100e6, DownloadBudget: 100e6}
-	if _, err := cluster.AddNodes(worker, worker, worker, localcluster.NodeSpec{Role: localcluster.RoleGateway}); err != nil {
+	gateway := localcluster.NodeSpec{Role: localcluster.RoleGateway}
+	if _, err := cluster.AddNodes(worker, worker, worker, gateway); err != nil {
 		return 0, err
 	}
 	if err := cluster.WaitUntilReady(ctx); err != nil {

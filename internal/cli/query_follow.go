@@ -63,7 +63,8 @@ func followRows(command *cobra.Command, gateways *client.Client, query client.Qu
 // writeBatch uses the gateway's format. It leaves errors to the flush of output.
 func writeBatch(output io.Writer, batch *client.Batch) {
 	for _, keys := range batch.Voided {
-		fmt.Fprintf(output, "\x1e"+`{"status":%d,"from":%d,"to":%d}`+"\n", http.StatusResetContent, keys.Start, keys.End)
+		fmt.Fprintf(output, "\x1e"+`{"status":%d,"from":%d,"to":%d}`+"\n",
+			http.StatusResetContent, keys.Start, keys.End)
 	}
 	marker, _ := json.Marshal(batch) // It has only strings and integers.
 	fmt.Fprintf(output, "%s\x1e"+`{"status":%d,%s`+"\n", batch.Rows, http.StatusPartialContent, marker[1:])

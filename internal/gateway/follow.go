@@ -100,7 +100,8 @@ func (q *rowsQuery) serveFollowedRows() error {
 	s.silence = time.NewTimer(s.keepAlive.interval)
 	defer s.silence.Stop()
 	err = s.sendBatches()
-	if failure := convertError(err); s.headerSent && failure.Code != codeClientClosed && s.request.Context().Err() == nil {
+	failure := convertError(err)
+	if s.headerSent && failure.Code != codeClientClosed && s.request.Context().Err() == nil {
 		_ = s.writeMarker(append([]byte(problemSeparator), failure.encode()...)) // The abort follows in any case.
 	}
 	return err

@@ -69,8 +69,9 @@ func (h *followHub) addStream(stream *followedStream, filter scan.Filter, filter
 	selected := h.selections[key]
 	if selected == nil {
 		selected = &selection{
-			server: stream.server, key: key, dataset: stream.dataset, table: table, filter: filter, filterSize: filterSize,
-			filterScopes: listScopes(stream.server.shares.followers, stream.client), segments: map[segmentKey]*segment{},
+			server: stream.server, key: key, dataset: stream.dataset, table: table, filter: filter,
+			filterSize: filterSize, filterScopes: listScopes(stream.server.shares.followers, stream.client),
+			segments: map[segmentKey]*segment{},
 		}
 		if stream.server.memory.AddBytes(selected.filterScopes, filterSize) != nil {
 			return newMemoryProblem(stream.server.shares.followers)

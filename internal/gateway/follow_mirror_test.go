@@ -70,7 +70,10 @@ func (m *mirror) applyBatch(batch *client.Batch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, keys := range batch.Voided {
-		m.rows = slices.DeleteFunc(m.rows, func(row []byte) bool { return keys.Start <= getKey(row) && getKey(row) < keys.End })
+		m.rows = slices.DeleteFunc(
+			m.rows,
+			func(row []byte) bool { return keys.Start <= getKey(row) && getKey(row) < keys.End },
+		)
 	}
 	if m.rows, m.last = slices.AppendSeq(m.rows, bytes.Lines(batch.Rows)), *batch; len(batch.Voided) > 0 {
 		slices.SortStableFunc(m.rows, func(a, b []byte) int { return int(getKey(a) - getKey(b)) })

@@ -63,7 +63,8 @@ func (p *batchPlan) lowerNextKey(nextKey, formerNextKey int64) {
 // clipRanges returns a new slice with the parts of ranges that are within bounds.
 func clipRanges(ranges []keyRange, bounds keyRange) (clipped []keyRange) {
 	for _, keys := range ranges {
-		if keys = (keyRange{Start: max(keys.Start, bounds.Start), End: min(keys.End, bounds.End)}); keys.Start < keys.End {
+		keys = keyRange{Start: max(keys.Start, bounds.Start), End: min(keys.End, bounds.End)}
+		if keys.Start < keys.End {
 			clipped = append(clipped, keys)
 		}
 	}

@@ -273,7 +273,11 @@ func TestCursorResumesOnAnotherGatewayWithinAndBeyondTheRetention(t *testing.T) 
 	feed, err := reader.ReadFeed(t.Context(), client.FeedQuery{Dataset: fakecluster.Dataset, Since: 2})
 	require.NoError(t, err)
 	assert.Len(t, feed.Ranges, 5)
-	assert.Equal(t, []client.KeyRange{{Start: 20, End: 30}, {Start: 40, End: 50}, {Start: 60, End: 70}}, feed.ChangedRows)
+	assert.Equal(
+		t,
+		[]client.KeyRange{{Start: 20, End: 30}, {Start: 40, End: 50}, {Start: 60, End: 70}},
+		feed.ChangedRows,
+	)
 
 	cluster.ExpireHistory()
 	number = cluster.PutChunks(70, 80)
@@ -421,7 +425,9 @@ func TestStalledFollowersLoseTheirMemoryToOthers(t *testing.T) {
 	g.waitUntil(func() bool {
 		// Each follower has a scan of its own. The next starts once it is stalled, or waits for memory.
 		from--
-		connection := g.sendRaw(fmt.Sprintf("GET %sallow_gaps=true&from=%d HTTP/1.1\r\nHost: g\r\n\r\n", followPath, from))
+		connection := g.sendRaw(
+			fmt.Sprintf("GET %sallow_gaps=true&from=%d HTTP/1.1\r\nHost: g\r\n\r\n", followPath, from),
+		)
 		_, _ = connection.Read(make([]byte, 1))
 		return !g.hasMetric("evicted_followers_total 0")
 	})

@@ -33,7 +33,11 @@ func (r *run) runFollowers(ctx context.Context, config client.Config) error {
 		from := int64(max(dataset.Chunks-followers.NewestCount, 0)) * scenario.KeysPerChunk
 		group.Go(func() {
 			defer gateways.Close()
-			r.runFollower(ctx, gateways, checker.Batch{Follower: index, Dataset: dataset.Name, From: from, NextKey: from})
+			r.runFollower(
+				ctx,
+				gateways,
+				checker.Batch{Follower: index, Dataset: dataset.Name, From: from, NextKey: from},
+			)
 		})
 	}
 	return nil

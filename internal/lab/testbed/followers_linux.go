@@ -144,7 +144,7 @@ func (f *fanOut) connectFollower(ctx context.Context, index int, minSnapshot uin
 	if _, err := fmt.Fprintf(connection, "GET %s HTTP/1.1\r\nHost: gateway\r\n\r\n", path); err != nil {
 		return nil, err
 	}
-	response, err := http.ReadResponse(bufio.NewReader(connection), nil) //nolint:bodyclose // ctx closes the connection.
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil) //nolint:bodyclose // ctx closes it.
 	if err != nil {
 		return nil, err
 	}
@@ -202,7 +202,7 @@ func (f *fanOut) measureGateway() (usage gatewayUsage, _ error) {
 	if err != nil {
 		return usage, err
 	}
-	usage.retransmissionCount = *counters.Tcp.RetransSegs
+	usage.retransmissionCount = *counters.RetransSegs
 	response, err := gatewayClient.Get("http://" + f.gateway.GetMetricsAddress() + "/metrics")
 	if err != nil {
 		return usage, err

@@ -154,7 +154,10 @@ func (w *headWriter) writeBlocks(ctx context.Context, kind string, depth int, du
 		rows = fmt.Appendf(rows, `{"key":%d,%s,"fork":%d,"data":"`, key, w.calls[key], w.getEndKey())
 		rows = fmt.Appendf(rows, "%0*x\"}\n", headRowSize-(len(rows)-rowStart)-len("\"}\n"), index)
 	}
-	_, err := write(ctx, client.Object{Start: start, End: w.getEndKey(), Content: bytes.NewReader(rows), Size: int64(len(rows))})
+	_, err := write(
+		ctx,
+		client.Object{Start: start, End: w.getEndKey(), Content: bytes.NewReader(rows), Size: int64(len(rows))},
+	)
 	return err
 }
 
@@ -217,11 +220,11 @@ func (l *headLoad) measure(ctx context.Context, t *testbed) error {
 	return l.printPhases(context.WithoutCancel(ctx), t.client)
 }
 
-// printPhases samples the timelines of the first datasets' changes.
+// printPhases samples the timelines of the last datasets' changes.
 func (l *headLoad) printPhases(ctx context.Context, cluster *client.Client) error {
-	const maxDatasetCount, maxChangeCount = 10, 100
+	const maxDatasetCount, maxChangeCount = 25, 120
 	phasesByKind := map[bool]phaseSamples{false: {}, true: {}}
-	for index := range min(l.datasetCount, maxDatasetCount) {
+	for index := max(l.datasetCount-maxDatasetCount, 0); index < l.datasetCount; index++ {
 		changeCount := 0
 		for listed, err := range cluster.ListChanges(ctx, getHeadDataset(index), false) {
 			if changeCount++; err != nil {
@@ -241,7 +244,12 @@ func (l *headLoad) printPhases(ctx context.Context, cluster *client.Client) erro
 }
 
 // followDataset checks that the batches continue each other without a missing or repeated row.
-func (s *headSamples) followDataset(ctx context.Context, reader *client.Client, query client.Query, gateway string) error {
+func (s *headSamples) followDataset(
+	ctx context.Context,
+	reader *client.Client,
+	query client.Query,
+	gateway string,
+) error {
 	var rowCount, maxRowCount int64
 	for batch, err := range reader.FollowRows(ctx, query, "") {
 		if err != nil {

@@ -71,7 +71,15 @@ func TestChangedRowsMatchAModelOfEachKey(t *testing.T) {
 					require.True(t, !isExpected || containsKey(changed, key), "seed %d, key %d", seed, key)
 					isExpected = chunk == nil || chunk.RowsChangedAt() > number
 				}
-				require.Equal(t, isExpected, containsKey(changed, key), "seed %d, snapshot %d, key %d", seed, number, key)
+				require.Equal(
+					t,
+					isExpected,
+					containsKey(changed, key),
+					"seed %d, snapshot %d, key %d",
+					seed,
+					number,
+					key,
+				)
 			}
 			require.Equal(t, !current.HasHistory(number), containsKey(changed, math.MinInt64))
 		}
