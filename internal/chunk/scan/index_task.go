@@ -18,6 +18,9 @@ const (
 	// each.
 	maxIndexPlanCount                                        = 1024
 	firstAnswersSize, minFirstAnswerSize, maxFirstAnswerSize = 16 << 20, 16 << 10, 512 << 10
+	// maxExtraPlanCount further chunks make a request to one of 200 workers cover about eight chunks instead of two.
+	// planJobMemory covers the stack and the state of each.
+	maxExtraPlanCount, planJobMemory = 3072, 12 << 10
 )
 
 // IndexRequest asks for the rows of some keys of a chunk.
@@ -46,9 +49,16 @@ type IndexAnswer struct {
 // IndexFunc fails with ErrNeedsPages if the chunk's pages must be read instead. It is called concurrently.
 type IndexFunc func(ctx context.Context, request IndexRequest) (IndexAnswer, error)
 
-// getPlanCount returns the number of chunks that are planned at once.
-func (s *scan) getPlanCount() int {
-	return min(max(s.IndexedChunkCount, maxPlanCount), maxIndexPlanCount)
+// reservePlans returns the number of chunks that are planned at once, and their limit for reading ahead. A long scan
+// gets more than maxIndexPlanCount if the memory for their jobs is free. release follows the start of the last job.
+func (s *scan) reservePlans() (count int, share *readAheadShare, release func()) {
+	count = min(max(s.IndexedChunkCount, maxPlanCount), maxIndexPlanCount)
+	extraCount := min(max(s.IndexedChunkCount-count, 0), maxExtraPlanCount)
+	if extraCount == 0 || s.Budget.AddBytes(s.ReadAheadScopes, extraCount*planJobMemory) != nil {
+		return count, newReadAheadShare(maxPlanReadAhead), func() {}
+	}
+	release = func() { s.Budget.RemoveBytes(s.ReadAheadScopes, extraCount*planJobMemory) }
+	return count + extraCount, newReadAheadShare(int64(maxPlanReadAhead + extraCount*minFirstAnswerSize)), release
 }
 
 // planIndexScan fails with ErrNeedsPages.
@@ -78,6 +88,9 @@ func planIndexScan(j *job) (tasks []task, _ error) {
 
 // fetchIndexAnswer holds the memory of the result until the job is released.
 func (j *job) fetchIndexAnswer(request IndexRequest) (answer IndexAnswer, err error) {
+	if err := j.reserveInOrder(j.usedBytes + int(request.MaxSize)); err != nil {
+		return answer, err
+	}
 	if err := j.addMemory(int(request.MaxSize)); err != nil {
 		return answer, err
 	}

@@ -49,6 +49,8 @@ type job struct {
 	consumed    chan struct{}
 	load        readLoad
 	prefetches  sync.WaitGroup
+	// reservationTurn is closed once the previous job of the share has reserved its memory, or has ended.
+	reservationTurn, nextReservationTurn chan struct{}
 	// buffers are the results of allocateBytes, by their first byte.
 	buffers map[*byte][]byte
 }
@@ -69,6 +71,7 @@ func (s *scan) newJob(chunk *Chunk, share *readAheadShare) *job {
 
 func (j *job) runTask(work task) {
 	defer close(j.output)
+	defer j.passReservationTurn()
 	defer func() {
 		// A panic in a decoder must not end the process.
 		if failure := recover(); failure != nil {

@@ -84,14 +84,14 @@ func searchKey(j *job, file *io.SectionReader, key int64, bytes span) (low, high
 
 func scanSegment(j *job, file *io.SectionReader, start, end int64) error {
 	readSize := end - start + probeSize
-	if err := j.reserveMemory(int(2*readSize) + batchSize); err != nil {
+	if err := j.reserveInOrder(int(2*readSize) + batchSize); err != nil {
 		return err
 	}
 	return filterRows(j, func(visit rowVisitor) error { return readLines(j, file, start, end, readSize, visit) })
 }
 
 func scanRowStream(j *job, source Source, from, to, estimatedSize int64) error {
-	if err := j.reserveMemory(streamMemory + lineBlockSize + batchSize); err != nil {
+	if err := j.reserveInOrder(streamMemory + lineBlockSize + batchSize); err != nil {
 		return err
 	}
 	j.releaseProcessor()

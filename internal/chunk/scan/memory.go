@@ -29,6 +29,8 @@ type readAheadShare struct {
 	freeBytes atomic.Int64
 	// pollTurn lets one of the waiting jobs poll, in the order of their arrival.
 	pollTurn chan struct{}
+	// lastTurn is the nextReservationTurn of the newest job. It belongs to startJobs.
+	lastTurn chan struct{}
 }
 
 func newReadAheadShare(limit int64) *readAheadShare {
@@ -58,6 +60,34 @@ func (j *job) reserveMemory(size int) error {
 		defer required.mutex.Unlock()
 		return &memoryShortage{required.usedBytes + j.readAheadBytes + growth}
 	})
+}
+
+// reserveInOrder is reserveMemory for what a job expects to use. It first lets the previous job do the same. Otherwise
+// later jobs could hold all memory for reading ahead, while the earlier ones run one at a time.
+func (j *job) reserveInOrder(size int) error {
+	defer j.passReservationTurn()
+	if turn := j.reservationTurn; turn != nil {
+		j.reservationTurn = nil
+		err := j.runBlocking(func() error {
+			select {
+			case <-turn:
+				return nil
+			case <-j.scan.ctx.Done():
+				return j.scan.ctx.Err()
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return j.reserveMemory(size)
+}
+
+func (j *job) passReservationTurn() {
+	if j.nextReservationTurn != nil {
+		close(j.nextReservationTurn)
+		j.nextReservationTurn = nil
+	}
 }
 
 // awaitReadAheadMemory returns false once the job is current.

@@ -167,7 +167,7 @@ func (g *groupScan) reserveColumns() error {
 		columnCount, expectedMemory = columnCount+1, expectedMemory+2*(windowSize+pageSize)
 	}
 	expectedMemory += min(rowCount*columnCount*typicalValueSize, batchSize)
-	return g.job.reserveMemory(int(min(expectedMemory, MaxJobMemory/4)))
+	return g.job.reserveInOrder(int(min(expectedMemory, MaxJobMemory/4)))
 }
 
 // prefetchColumns reads the first window of each column for the selection, all at once.

@@ -235,9 +235,13 @@ func (s *scan) runPass(ctx context.Context) error {
 // startJobs sends every job that it starts to steps, and then closes that.
 func (s *scan) startJobs(steps chan<- step) {
 	defer close(steps)
-	planShare, taskShare := newReadAheadShare(maxPlanReadAhead), newReadAheadShare(maxTaskReadAhead)
+	planCount, planShare, releasePlans := s.reservePlans()
+	defer releasePlans()
+	taskShare := newReadAheadShare(maxTaskReadAhead)
 	startJob := func(chunk *Chunk, share *readAheadShare, work task) *job {
 		started := s.newJob(chunk, share)
+		started.reservationTurn, share.lastTurn = share.lastTurn, make(chan struct{})
+		started.nextReservationTurn = share.lastTurn
 		go started.runTask(work)
 		return started
 	}
@@ -261,7 +265,7 @@ func (s *scan) startJobs(steps chan<- step) {
 		if chunk.End <= s.From {
 			continue // An earlier pass has written its rows.
 		}
-		if plans = append(plans, startJob(&chunk, planShare, planChunk)); len(plans) == s.getPlanCount() {
+		if plans = append(plans, startJob(&chunk, planShare, planChunk)); len(plans) == planCount {
 			// Requests to indexes are combined only if they start together.
 			for keptCount := max(len(plans)*3/4, maxPlanCount-1); len(plans) > keptCount; {
 				startOldestPlan()
@@ -285,6 +289,7 @@ func planChunk(j *job) (err error) {
 }
 
 func planPages(j *job) ([]task, error) {
+	j.passReservationTurn()
 	var source Source
 	err := j.runBlocking(func() (err error) {
 		if err := j.scan.openSlots.Acquire(j.scan.ctx, 1); err != nil {
