@@ -64,12 +64,7 @@ func Build(header *pb.IndexHeader, table Table) ([]byte, error) {
 					postings = append(postings, posting{hash, rank})
 				}
 			}
-			slices.SortFunc(postings, func(a, b posting) int {
-				if a.hash != b.hash {
-					return cmp.Compare(a.hash, b.hash)
-				}
-				return a.rank - b.rank
-			})
+			sortPostings(postings)
 			sections[number] = buildSection(entryCodec{layout, header.FirstKey}, table.Rows, sorted, postings)
 		})
 	}
@@ -86,6 +81,45 @@ func Build(header *pb.IndexHeader, table Table) ([]byte, error) {
 		uint32(len(encoded)),
 	)
 	return slices.Concat(append([][]byte{prefix, encoded}, sections...)...), nil
+}
+
+// sortPostings is a stable radix sort by hash. Comparisons take four times as long for a large table.
+func sortPostings(postings []posting) {
+	// The number of passes is even.
+	const digitBitCount = 8
+	source, target := postings, make([]posting, len(postings))
+	for shift := 0; shift < 8*hashSize; shift += digitBitCount {
+		var starts [1 << digitBitCount]int
+		for _, next := range source {
+			starts[uint8(next.hash>>shift)]++
+		}
+		start := 0
+		for digit, count := range starts {
+			starts[digit], start = start, start+count
+		}
+		for _, next := range source {
+			digit := uint8(next.hash >> shift)
+			target[starts[digit]] = next
+			starts[digit]++
+		}
+		source, target = target, source
+	}
+}
+
+// gatheredRow has all that an entry needs of a row.
+type gatheredRow struct {
+	RowSummary
+	ordinal int64
+}
+
+// gatherRows returns the rows of the first postings, in buffer. Their cache misses overlap in this short loop.
+func gatherRows(buffer []gatheredRow, tableRows []RowSummary, sorted []sortedRow, postings []posting) []gatheredRow {
+	buffer = buffer[:min(len(buffer), len(postings))]
+	for number := range buffer {
+		located := sorted[postings[number].rank]
+		buffer[number] = gatheredRow{tableRows[located.position], located.ordinal}
+	}
+	return buffer
 }
 
 func sortRows(tableRows []RowSummary) []sortedRow {
@@ -110,11 +144,15 @@ func buildSection(codec entryCodec, tableRows []RowSummary, sorted []sortedRow, 
 	var hintOffsets, hints []byte
 	var digest digester
 	var keys []int64
+	var buffer [256]gatheredRow
+	var gathered []gatheredRow
 	for len(postings) > 0 {
 		entry := Entry{Hash: postings[0].hash}
 		for keys = keys[:0]; len(postings) > 0 && postings[0].hash == entry.Hash; postings = postings[1:] {
-			located := sorted[postings[0].rank]
-			row := &tableRows[located.position]
+			if len(gathered) == 0 {
+				gathered = gatherRows(buffer[:], tableRows, sorted, postings)
+			}
+			row := &gathered[0]
 			if len(keys) == 0 || row.Key != keys[len(keys)-1] {
 				if entry.Size >= entrySplitSize {
 					break
@@ -122,7 +160,8 @@ func buildSection(codec entryCodec, tableRows []RowSummary, sorted []sortedRow, 
 				keys = append(keys, row.Key)
 			}
 			entry.RowCount, entry.Size = entry.RowCount+1, entry.Size+row.Size
-			digest.addRow(row.Key, located.ordinal, &row.Hash)
+			digest.addRow(row.Key, row.ordinal, &row.Hash)
+			gathered = gathered[1:]
 		}
 		entry.FirstKey, entry.LastKey, entry.Digest = keys[0], keys[len(keys)-1], digest.finishDigest()
 		if len(entries)%hintStride == 0 {

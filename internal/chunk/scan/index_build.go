@@ -108,52 +108,80 @@ func truncateDescriptions(header *pb.IndexHeader) {
 
 // planBuild returns tasks that fill the pieces, both in the order of the file.
 func (t *localTable) planBuild(fields []Condition) (pieces []*builtPiece, tasks []task) {
-	addPiece := func(readRows func(*job, keyedRowVisitor) error) {
+	addPiece := func(readRows func(*job, *builtPiece) error) {
 		piece := &builtPiece{}
-		pieces, tasks = append(pieces, piece), append(tasks, func(j *job) error {
-			hasher := newValueHasher(fields, t.scan.KeyField)
-			return readRows(j, func(key int64, row []byte) (err error) {
-				if t.parquet == nil {
-					piece.fields.addObject(row, key, int64(len(piece.Rows)), 1)
-				}
-				piece.Rows = append(
-					piece.Rows,
-					index.RowSummary{Key: key, Size: int64(len(row)), Hash: sha256.Sum256(row)},
-				)
-				piece.ValueHashes, err = hasher.appendHashes(piece.ValueHashes, row)
-				return err
-			})
-		})
+		pieces, tasks = append(pieces, piece), append(tasks, func(j *job) error { return readRows(j, piece) })
 	}
 	if t.parquet == nil {
 		for _, segment := range listSegments(span{0, t.source.File.Size()}) {
-			addPiece(func(j *job, visit keyedRowVisitor) error { return t.visitSegment(j, segment, visit) })
+			addPiece(func(j *job, piece *builtPiece) error {
+				hasher := newValueHasher(fields, t.scan.KeyField)
+				return t.visitSegment(j, segment, func(key int64, row []byte) (err error) {
+					piece.fields.addObject(row, key, int64(len(piece.Rows)), 1)
+					piece.ValueHashes, err = hasher.appendHashes(piece.ValueHashes, row)
+					return cmp.Or(err, piece.addRow(key, row))
+				})
+			})
 		}
 	}
 	for _, group := range t.groups {
 		rowCount := t.parquet.footer.RowGroups[group.index].NumRows
 		for start := int64(0); start < rowCount; start += buildPieceRowCount {
-			addPiece(func(j *job, visit keyedRowVisitor) error {
-				g, err := t.startGroupScan(j, group.index, visit)
+			addPiece(func(j *job, piece *builtPiece) error {
+				g, err := t.startGroupScan(j, group.index, piece.addRow)
 				if err != nil {
 					return err
 				}
-				g.selection = []span{{start, min(start+buildPieceRowCount, rowCount)}}
-				return g.sendSelection(func() error { return g.prefetchColumns(g.key) }, g.readKeys)
+				count := min(buildPieceRowCount, rowCount-start)
+				g.selection, piece.Rows = []span{{start, start + count}}, make([]index.RowSummary, 0, count)
+				piece.ValueHashes = make([]uint64, int(count)*len(fields))
+				hashValues := func() error { return g.hashValues(fields, piece.ValueHashes) }
+				return g.sendSelection(func() error { return g.prefetchColumns(g.key) }, g.readKeys, hashValues)
 			})
 		}
 	}
 	return pieces, tasks
 }
 
+// addRow is a keyedRowVisitor.
+func (p *builtPiece) addRow(key int64, row []byte) error {
+	p.Rows = append(p.Rows, index.RowSummary{Key: key, Size: int64(len(row)), Hash: sha256.Sum256(row)})
+	return nil
+}
+
+// hashValues sets the index.Table.ValueHashes of the selection. Parsing the rows' JSON takes five times as long.
+func (g *groupScan) hashValues(fields []Condition, hashes []uint64) error {
+	for number := range fields {
+		condition, err := g.root.resolveCondition(&fields[number])
+		if err == nil {
+			g.readers[condition.column.firstColumn].keepsPages = true
+			err = g.prefetchColumns(condition.column)
+		}
+		if err != nil {
+			return err
+		}
+		var text []byte
+		position := number
+		err = g.narrowSelection(condition.column, func(entries *cursor) (bool, error) {
+			hasElement, err := entries.seekElement(condition.element)
+			if text = text[:0]; hasElement && !entries.isNull() {
+				// The row of a value without JSON fails.
+				text, _ = condition.column.valueType.appendJSON(text, entries.getValue())
+			}
+			hashes[position], position = index.HashValue(text), position+len(fields)
+			return true, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkIndexedFields refuses a field that no condition could look up.
 func (p *parquetFile) checkIndexedFields(fields []Condition) error {
 	for _, field := range fields {
-		operand, err := p.root.findField(field.Path...)
-		var converted *columnCondition
-		if err == nil {
-			converted, err = convertCondition(&field, operand)
-		}
+		converted, err := p.root.resolveCondition(&field)
 		if err == nil && converted.column.valueType.parse == nil {
 			err = newError(ErrWrongType, "where does not compare the type %s", converted.column.valueType.name)
 		}

@@ -238,11 +238,7 @@ const keyRunMemory = 96
 
 // applyHashes keeps the selected rows whose field has the hash of some entries.
 func (g *groupScan) applyHashes(field *Condition, entries map[uint64][]index.Entry) error {
-	operand, err := g.root.findField(field.Path...)
-	if err != nil {
-		return err
-	}
-	condition, err := convertCondition(field, operand)
+	condition, err := g.root.resolveCondition(field)
 	if err != nil {
 		return err
 	}

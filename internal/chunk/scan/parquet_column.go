@@ -77,7 +77,8 @@ type columnReader struct {
 	selected []span
 	// prefetches read consecutive bytes after the window.
 	prefetches []*prefetch
-	// keptPages has decompressed data pages for the last cursor, by their end offset, if keepsPages.
+	// keptPages has decompressed data pages for the last cursor, by their end offset. With
+	// keepsPages, earlier cursors add theirs.
 	keepsPages bool
 	keptPages  map[int64][]byte
 	keptSize   int

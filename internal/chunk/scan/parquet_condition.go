@@ -22,6 +22,15 @@ type columnCondition struct {
 	match func(value []byte) bool
 }
 
+// resolveCondition converts a condition on a field inside f.
+func (f *field) resolveCondition(condition *Condition) (*columnCondition, error) {
+	operand, err := f.findField(condition.Path...)
+	if err != nil {
+		return nil, err
+	}
+	return convertCondition(condition, operand)
+}
+
 func convertCondition(condition *Condition, operand *field) (*columnCondition, error) {
 	converted := &columnCondition{column: operand, values: map[string]bool{}, matchesNull: condition.MatchesNull}
 	name := condition.FormatField()

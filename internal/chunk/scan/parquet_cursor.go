@@ -43,6 +43,8 @@ type cursor struct {
 	omittedCount int
 	// isASCII means that no value of the page has another byte, and isDictionaryASCII the same for the dictionary.
 	isASCII, isDictionaryASCII bool
+	// awaitDecompression, if not nil, must precede any change of the window.
+	awaitDecompression func() error
 }
 
 func (c *columnReader) newCursor() *cursor { return &cursor{column: c, offset: c.extent.start} }
@@ -213,6 +215,11 @@ func (c *cursor) loadPage(row int64) error {
 	if err := column.job.yieldProcessor(); err != nil {
 		return err
 	}
+	if c.awaitDecompression != nil {
+		if err := c.awaitDecompression(); err != nil {
+			return err
+		}
+	}
 	c.keepPage()
 	c.nextRow, c.omittedCount = c.nextRow+int64(c.omittedCount), 0
 	var indexedRows span
@@ -290,7 +297,11 @@ func (c *cursor) decodePage(page *storedPage) error {
 	if c.omittedCount > 0 && c.decodeDataPage(header, data, neededCount, float64(neededCount)/float64(count)) == nil {
 		return nil
 	}
-	return column.convertDecodingError(c.decodeDataPage(header, data, neededCount, 1))
+	if err := c.decodeDataPage(header, data, neededCount, 1); err != nil {
+		return column.convertDecodingError(err)
+	}
+	c.startDecompression()
+	return nil
 }
 
 // decompress sets *buffer to size bytes.
@@ -319,8 +330,11 @@ func (c *cursor) decodeDictionary(header *parquet.PageHeader, data []byte, encod
 
 // isWorthCheckingText reports whether all values are strings for the output. One check of their page is then faster.
 func (c *cursor) isWorthCheckingText() bool {
-	return c.column.valueType.isText && c.column.isLastUse && len(c.column.selected) == 1 &&
-		c.column.selected[0].end-c.column.selected[0].start >= yieldRowCount
+	return c.column.valueType.isText && c.column.isLastUse && c.column.hasOneLongSelection()
+}
+
+func (c *columnReader) hasOneLongSelection() bool {
+	return len(c.selected) == 1 && c.selected[0].end-c.selected[0].start >= yieldRowCount
 }
 
 func isASCII(data []byte) bool {

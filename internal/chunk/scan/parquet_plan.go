@@ -160,11 +160,7 @@ func (p *parquetFile) resolveFilter(schema format.SchemaNode, filter Filter, key
 	}
 	p.alternatives = make([][]*columnCondition, filter.countAlternatives())
 	for _, condition := range filter.Conditions {
-		column, err := root.findField(condition.Path...)
-		if err != nil {
-			return err
-		}
-		converted, err := convertCondition(&condition, column)
+		converted, err := root.resolveCondition(&condition)
 		if err != nil {
 			return err
 		}

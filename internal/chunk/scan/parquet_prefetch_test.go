@@ -28,7 +28,7 @@ func TestLargeRowGroupReadsItsNextWindowsInAdvance(t *testing.T) {
 		rows[number] = row{int64(number), fmt.Sprintf("%01000d", number), fmt.Sprintf("é%0998d", -number)}
 		fmt.Fprintf(&expected, "{\"key\":%d,\"left\":%q,\"right\":%q}\n", number, rows[number].Left, rows[number].Right)
 	}
-	require.NoError(t, parquet.Write(&file, rows))
+	require.NoError(t, parquet.Write(&file, rows, parquet.DataPageVersion(1)))
 	synctest.Test(t, func(t *testing.T) {
 		counted := &countingFile{content: file.String()}
 		open := func(context.Context) (Source, error) {
