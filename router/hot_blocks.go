@@ -77,6 +77,10 @@ func (b *blockSharing) canUseOwner(size int64) bool {
 	return size <= blockowner.MaxBlockSize && b.countOwners() > 0
 }
 
+func (b *blockSharing) recordRedirect(chunk *Chunk, now time.Duration) {
+	b.redirects.Add(chunk.Version, now+hotDuration)
+}
+
 // isHot is false without an owner.
 func (b *blockSharing) isHot(chunk *Chunk, now time.Duration) bool {
 	if b.client.Load() == nil {
@@ -110,7 +114,7 @@ func (q *Query) openBlock(ctx context.Context, chunk *Chunk, target readTarget) 
 		if stream, err := q.openReader(ctx, chunk, redirectable); !errors.Is(err, errRedirected) {
 			return stream, err
 		}
-		r.sharing.redirects.Add(chunk.Version, r.getTime()+hotDuration)
+		r.sharing.recordRedirect(chunk, r.getTime())
 	}
 	block := blockowner.Block{
 		Key:     blockowner.Key{Version: chunk.Version, Root: chunk.Root, Size: chunk.Size, From: target.from, To: target.to},

@@ -34,6 +34,10 @@ func startSite(t *testing.T, overrides map[string]string, count int) ([]*testRou
 func connectSite(t *testing.T, overrides map[string]string, count int) (routers []*testRouter, owners []*pb.Relay) {
 	cluster := fakecluster.New(t, overrides)
 	cluster.PutChunks(0, 5000)
+	return connectSiteOf(t, cluster, count)
+}
+
+func connectSiteOf(t *testing.T, cluster *fakecluster.Cluster, count int) (routers []*testRouter, owners []*pb.Relay) {
 	for range count {
 		config := router.Config{CacheSize: router.DefaultCacheSize, CacheListenAddress: ":0", ConnectsOnDemand: true}
 		r := connectRouter(t, cluster, config)

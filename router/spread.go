@@ -55,17 +55,25 @@ type spreadStream struct {
 
 // openSpread opens a fetch of the cache.
 func (q *Query) openSpread(ctx context.Context, chunk *Chunk, target readTarget) (blockcache.Stream, error) {
-	if target.estimateSize(chunk) <= blockowner.MaxBlockSize {
+	size, sharing := target.estimateSize(chunk), &q.router.sharing
+	if size <= blockowner.MaxBlockSize {
 		return q.openBlock(ctx, chunk, target)
 	}
 	s := &spreadStream{query: q, chunk: chunk, rest: target}
 	s.ctx, s.cancel = context.WithCancel(ctx)
+	mayRedirect := size <= maxHotSize && sharing.countOwners() > 0 && !sharing.isHot(chunk, q.router.getTime())
 	s.startRound()
-	if err := s.startSegment(); err != nil {
-		s.Close()
-		return nil, err
+	s.segments[0].target.mayRedirect = mayRedirect
+	err := s.startSegment()
+	if err == nil {
+		return s, nil
 	}
-	return s, nil
+	s.Close()
+	if errors.Is(err, errRedirected) {
+		sharing.recordRedirect(chunk, q.router.getTime())
+		return q.openSpread(ctx, chunk, target)
+	}
+	return nil, err
 }
 
 // cutSegments returns the segments of the next round, without the start of each, or nil for one that has all the rest.
@@ -98,7 +106,8 @@ func (s *spreadStream) cutSegments() (cuts []readTarget) {
 	}
 	request := s.query.newReadRequest(chunk)
 	roundUnitCount := unitCount / math.Ceil(unitCount*unitSize/maxRoundSize)
-	request.Size = int64(roundUnitCount * unitSize)
+	// As in openStream, gateways should ask the same holder first.
+	request.Size, request.Seed = int64(roundUnitCount*unitSize), uint64(start)
 	fraction := 0.0
 	for _, share := range router.selector.DivideRead(request, router.getTime()) {
 		fraction += share.Fraction

@@ -99,3 +99,14 @@ func TestLargeHotReadsShareTheirSegments(t *testing.T) {
 	}
 	assert.EqualValues(t, 7, countWorkerReads(routers[0].cluster), "each of 7 segments is read once")
 }
+
+func TestRedirectedLargeReadGoesThroughOwners(t *testing.T) {
+	cluster := fakecluster.New(t, withoutTimeouts)
+	cluster.PutChunks(0, largeKeyCount)
+	routers, owners := connectSiteOf(t, cluster, 2)
+	announceOwners(routers, owners...)
+	cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault { return fakecluster.Fault{Redirects: true} })
+	routers[0].assertRows(true, 0, largeKeyCount)
+	assert.EqualValues(t, 7, routers[0].getCounter("cache_owner_fetches_total", "succeeded"))
+	assert.Zero(t, routers[0].CountEjectedWorkers())
+}

@@ -22,10 +22,11 @@ var (
 	proofSeed     = maphash.MakeSeed()
 )
 
+// proofKey has no end, because each gateway chooses its own for the first segment of a large read.
 type proofKey struct {
-	kind     workerapi.RequestKind
-	version  uint64
-	from, to int64
+	kind    workerapi.RequestKind
+	version uint64
+	from    int64
 }
 
 type recentProof struct {
@@ -45,7 +46,7 @@ func (p *recentProofs) mustRedirect(request workerapi.Request, gateway gatewayID
 	if !request.MayRedirect {
 		return false
 	}
-	key := proofKey{request.Kind, request.Version, request.From, request.To}
+	key := proofKey{request.Kind, request.Version, request.From}
 	entry := &p.entries[maphash.Comparable(proofSeed, key)%recentProofCount]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
