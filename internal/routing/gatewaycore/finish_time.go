@@ -21,25 +21,33 @@ const (
 
 // weighFinishTime replaces the weight of rateWorker. A replica that takes twice as long gets a sixteenth of the reads.
 func (s *Selector) weighFinishTime(workerID uint32, size int64, now time.Duration) float64 {
-	latency, throughput, pendingCount := s.predictTransfer(workerID, now)
-	seconds := (finishTimeMargin + latency).Seconds() + float64(size)/throughput
-	cost := float64(pendingCount+1) * seconds * seconds
+	expected := s.predictTransfer(workerID, now)
+	seconds := finishTimeMargin.Seconds() + expected.getFinishTime(float64(size))
+	cost := float64(expected.pendingCount+1) * seconds * seconds
 	return 1 / (cost * cost)
 }
 
-// predictTransfer returns the worker's time to the first byte, and its bytes per second.
-func (s *Selector) predictTransfer(
-	workerID uint32, now time.Duration,
-) (latency time.Duration, throughput float64, pendingCount int32) {
+// prediction describes a transfer from one worker.
+type prediction struct {
+	workerID uint32
+	// latency is in seconds, and throughput in bytes per second.
+	latency, throughput float64
+	pendingCount        int32
+	isMeasured          bool
+}
+
+func (p prediction) getFinishTime(size float64) float64 { return p.latency + size/p.throughput }
+
+func (s *Selector) predictTransfer(workerID uint32, now time.Duration) prediction {
 	s.mutex.Lock()
 	health := s.workers[workerID]
 	s.mutex.Unlock()
-	latency = time.Duration(s.latencies.baseline.Load())
+	latency, measured := time.Duration(s.latencies.baseline.Load()), health.getThroughput(now)
 	if s.hasRecentSample(health, now) {
 		latency = health.latency
 	}
-	throughput = cmp.Or(health.getThroughput(now), max(s.throughput.getMean(), minUnmeasuredThroughput))
-	return latency, throughput, health.pendingCount
+	throughput := cmp.Or(measured, max(s.throughput.getMean(), minUnmeasuredThroughput))
+	return prediction{workerID, latency.Seconds(), throughput, health.pendingCount, measured > 0}
 }
 
 // getThroughput returns zero without a recent measurement.

@@ -15,6 +15,8 @@ const (
 	maxShareCount = 4
 	// minSpreadGain is the time that a division must save, to be worth its requests and its buffers.
 	minSpreadGain = 100 * time.Millisecond
+	// Within maxLocalLatency, a worker is unmeasured because its transfers are faster than their readers.
+	maxLocalLatency = 5 * time.Millisecond
 )
 
 // Share is the part of a read that one replica should send.
@@ -22,14 +24,6 @@ type Share struct {
 	WorkerID uint32
 	Fraction float64
 }
-
-type shareCandidate struct {
-	workerID uint32
-	// latency is in seconds, and throughput in bytes per second.
-	latency, throughput float64
-}
-
-func (c shareCandidate) getFinishTime(size float64) float64 { return c.latency + size/c.throughput }
 
 // DivideRead returns shares that are expected to finish together, the largest first, or nil if one replica is
 // about as fast. Only the healthy replicas of the nearest tier get one.
@@ -39,23 +33,28 @@ func (s *Selector) DivideRead(request ReadRequest, now time.Duration) []Share {
 	if request.Size < minSpreadSize || bestTier > tierHealthyRemote {
 		return nil
 	}
-	var candidates []shareCandidate
+	var candidates []prediction
+	minGain := minSpreadGain
 	for _, entry := range r.candidates {
 		if entry.state == candidateReady && entry.tier == bestTier {
-			latency, throughput, pendingCount := s.predictTransfer(entry.worker.ID, now)
+			expected := s.predictTransfer(entry.worker.ID, now)
+			if !expected.isMeasured && expected.latency > maxLocalLatency.Seconds() {
+				// It may be a home link, which must not get the whole read. A share measures it.
+				expected.throughput, minGain = minUnmeasuredThroughput, 0
+			}
 			// Pending attempts will share the worker's uplink.
-			throughput /= float64(pendingCount + 1)
-			candidates = append(candidates, shareCandidate{entry.worker.ID, latency.Seconds(), throughput})
+			expected.throughput /= float64(expected.pendingCount + 1)
+			candidates = append(candidates, expected)
 		}
 	}
 	// Equal replicas must not get their shares by ID.
 	random := rand.New(&r.random)
 	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	return divideSize(candidates, float64(request.Size))
+	return divideSize(candidates, float64(request.Size), minGain)
 }
 
-func divideSize(candidates []shareCandidate, size float64) []Share {
-	slices.SortStableFunc(candidates, func(a, b shareCandidate) int {
+func divideSize(candidates []prediction, size float64, minGain time.Duration) []Share {
+	slices.SortStableFunc(candidates, func(a, b prediction) int {
 		return cmp.Compare(a.getFinishTime(size), b.getFinishTime(size))
 	})
 	for count := min(len(candidates), maxShareCount); count > 1; count-- {
@@ -68,11 +67,8 @@ func divideSize(candidates []shareCandidate, size float64) []Share {
 			shares[index] = Share{entry.workerID, (finishTime - entry.latency) * entry.throughput / size}
 		}
 		slices.SortStableFunc(shares, func(a, b Share) int { return cmp.Compare(b.Fraction, a.Fraction) })
-		if finishTime+minSpreadGain.Seconds() > candidates[0].getFinishTime(size) {
-			return nil
-		}
 		// A smaller share would not measure its worker.
-		if shares[count-1].Fraction*size >= minLargeSize {
+		if shares[count-1].Fraction*size >= minLargeSize && finishTime+minGain.Seconds() <= candidates[0].getFinishTime(size) {
 			return shares
 		}
 	}
