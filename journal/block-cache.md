@@ -43,10 +43,26 @@ One shared machine of 32 cores, at a load of 100 to 300. Single runs, except the
 - Moving the ZIP directories into this cache made `--cache-size 0` read a directory for every range. Four tests noticed. They have 32 MiB of their own.
 - A query of a chunk in parts counted as a read of the chunk even if it hit, so a fully cached chunk got eight replicas.
 
+## The CPU time of hits and misses
+
+Answers of 32 KiB to 16 connections on loopback, without TLS. Three or four alternating runs each, at a load of 60 to 80. nginx has one worker, `sendfile` and `open_file_cache`.
+
+| | before | after | reference |
+| --- | --- | --- | --- |
+| a hit | 33 to 35 µs | 27 to 29 µs | nginx: 20 µs |
+| 93% misses | 97 to 102 µs | 89 to 92 µs | `--cache-size 0`: 77 to 87 µs |
+
+- A plain `from=A&to=B` that one block holds takes a short path: no map of parameters, one lookup of the chunk, and no reader. The header and the block then go out in one `sendmsg`. That call alone gained nothing measurable. It keeps admission, the lease check and the metrics, and a test compares its answers with the general path's.
+- A miss reuses the memory of evicted blocks, wakes its reader once, and grows its goroutine's stack in one step. In the profile, those were about 7%, 1% and 3%; they were timed only together. A pool of idle goroutines was the first idea for the stack, but they outlive a `synctest` bubble.
+
+## Long rows
+
+A row above about a seventh of the cache ended the sharing of its fetch: 30 readers took 31 s with a cache of 8 MiB. Splitting it into blocks does not help, because the verifier holds the whole row anyway. The cache now grows while such a fetch has readers, to half of the gateway's share for long rows, which the readers would otherwise fill with their own copies. In a test, 30 readers of a row of 16 MiB make one request. A fixed allowance inside the cache came first, and broke the bound that `TestConcurrentReadsAreExactAtAnyCapacity` checks.
+
 ## What remains
 
-- **Hits reach 0.63 of nginx's rate.** System calls take 12 µs and two copies 3 µs. The other 17 µs are spread over routing, parameters, admission, metrics and allocation, of which none has over a tenth. Equality needs a short path for a hit on one chunk.
-- A miss of 32 KiB costs about 40% more CPU time than a read without the cache (inferred from the mix above). Its goroutine is the likely cause.
-- Every gateway fetches a hot block itself. With 32 gateways, the crowd's first 10 s had a median of 2.6 s. The fetch through an owning gateway is not built.
+- **Hits reach 0.73 of nginx's rate.** System calls and the scheduler take 58%, about 16 µs, of which `sendmsg` copies the block while `sendfile` does not. No other function has over 5%. Equality needs blocks in a memory file, and a route that bypasses `ServeMux`, admission and the histogram.
+- A miss costs 12% more than a read without the cache: one goroutine, one copy and the index. That was not timed against v0.5.0.
+- With `--memory-limit 1GiB`, the cache has 64 MiB and cannot grow, so a row above about 9 MiB is not shared.
 - Slow clients that pin half of the cache turn merging off for everyone, though not hits.
 - `--memory-limit` scales fixed shares, and assumes 256 MiB for the program, the snapshot and the connections to workers. A larger snapshot takes the collector's headroom.

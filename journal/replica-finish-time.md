@@ -17,6 +17,8 @@ Thirty workers of 20 to 500 Mbit/s, six gateways, no cache, after 50 s of learni
 | the best replica is chosen | 68% | 71% |
 | p50; p90; the slowest 1% | 130; 401; 887 ms | 528; 1,570; 4,054 ms |
 
-## What remains
+The slowest read of 8 MiB was as slow as with BBR alone. It went to a link of about 20 Mbit/s, which needs 3.5 s. [Spreading a read](spread-reads.md) addresses that.
 
-The slowest read of 8 MiB is as slow as with BBR alone, and misses its target of 3 s. It went to a link of about 20 Mbit/s, which needs 3.5 s. Only spreading one read over several replicas removes that, and it is not built. A relayed worker still has a hundredth of a direct one's weight.
+## Relayed workers
+
+A relayed worker had a hundredth of a direct one's weight, so with half of the workers behind NAT, the other half served 89% of the reads. It now has no penalty: a slow relay shows in its latency and throughput. In a test, two relayed replicas of three get two thirds of the reads, and under a third if their relay adds 70 ms to 10. The load that this adds to the relays of a large fleet has not been measured.

@@ -23,6 +23,10 @@ Gateways report reads, hits, bytes and refusals for each version and part. The p
 | a busy part is reviewed | 6 after 15 s, then no more; 3 at the join | 18% | 98 s |
 | it also overtakes the join, and the join waits for its extras | 13 after 14 s | 4.8% | 10 s |
 | the same, with the limit on growth below | 9 after 14 s | 4.6% | 12 s |
+| a report's window ends after 2 s if reads are refused; two runs | 9 after 12 and 14 s | | 10 and 12 s |
+| extras of a refused version come from the origin; three runs | 9 after 6 to 7 s | | 4, 6 and 6 s |
+
+I expected the reports to be the delay. A trace showed the target rising after 4 s, and twelve copies then sharing the three saturated holders for 5 s, until their ranges timed out. The price of the origin is one download for each extra replica.
 
 In the flash crowd without the cache, all queries succeed 10 s after its start with an upload limit, and 99.8% from 20 s on without one.
 
