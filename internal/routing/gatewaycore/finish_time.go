@@ -21,7 +21,7 @@ const (
 
 // weighFinishTime replaces the weight of rateWorker. A replica that takes twice as long gets a sixteenth of the reads.
 func (s *Selector) weighFinishTime(workerID uint32, size int64, now time.Duration) float64 {
-	expected := s.predictTransfer(workerID, now)
+	expected := s.predictTransfer(workerID, size, now)
 	seconds := finishTimeMargin.Seconds() + expected.getFinishTime(float64(size))
 	cost := float64(expected.pendingCount+1) * seconds * seconds
 	return 1 / (cost * cost)
@@ -33,12 +33,13 @@ type prediction struct {
 	// latency is in seconds, and throughput in bytes per second.
 	latency, throughput float64
 	pendingCount        int32
-	isMeasured          bool
+	// isUnknown means that the worker is distant and unmeasured, so it may have a home link.
+	isUnknown bool
 }
 
 func (p prediction) getFinishTime(size float64) float64 { return p.latency + size/p.throughput }
 
-func (s *Selector) predictTransfer(workerID uint32, now time.Duration) prediction {
+func (s *Selector) predictTransfer(workerID uint32, size int64, now time.Duration) prediction {
 	s.mutex.Lock()
 	health := s.workers[workerID]
 	s.mutex.Unlock()
@@ -47,7 +48,12 @@ func (s *Selector) predictTransfer(workerID uint32, now time.Duration) predictio
 		latency = health.latency
 	}
 	throughput := cmp.Or(measured, max(s.throughput.getMean(), minUnmeasuredThroughput))
-	return prediction{workerID, latency.Seconds(), throughput, health.pendingCount, measured > 0}
+	isUnknown := measured == 0 && latency > maxLocalLatency
+	if isUnknown && size >= minSpreadSize {
+		// Smaller reads measure it at less risk.
+		throughput = minUnmeasuredThroughput
+	}
+	return prediction{workerID, latency.Seconds(), throughput, health.pendingCount, isUnknown}
 }
 
 // getThroughput returns zero without a recent measurement.

@@ -37,10 +37,10 @@ func (s *Selector) DivideRead(request ReadRequest, now time.Duration) []Share {
 	minGain := minSpreadGain
 	for _, entry := range r.candidates {
 		if entry.state == candidateReady && entry.tier == bestTier {
-			expected := s.predictTransfer(entry.worker.ID, now)
-			if !expected.isMeasured && expected.latency > maxLocalLatency.Seconds() {
-				// It may be a home link, which must not get the whole read. A share measures it.
-				expected.throughput, minGain = minUnmeasuredThroughput, 0
+			expected := s.predictTransfer(entry.worker.ID, request.Size, now)
+			if expected.isUnknown {
+				// A share measures it, and keeps it from drawing the whole read.
+				minGain = 0
 			}
 			// Pending attempts will share the worker's uplink.
 			expected.throughput /= float64(expected.pendingCount + 1)
