@@ -87,7 +87,7 @@ func (k Key) validate() error {
 // row. It fails with proof.ErrInvalid for a forged answer, and with errDeclined for an empty one.
 func (k Key) decodeAnswer(answer io.Reader, account memorybudget.Account) (content *Content, err error) {
 	var prefix [prefixSize]byte
-	if _, err := io.ReadFull(answer, prefix[:]); err == io.EOF { //nolint:errorlint // Only a regular end declines.
+	if _, err := io.ReadFull(answer, prefix[:]); err == io.EOF {
 		return nil, errDeclined
 	} else if err != nil {
 		return nil, err

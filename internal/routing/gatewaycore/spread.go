@@ -67,8 +67,9 @@ func divideSize(candidates []prediction, size float64, minGain time.Duration) []
 			shares[index] = Share{entry.workerID, (finishTime - entry.latency) * entry.throughput / size}
 		}
 		slices.SortStableFunc(shares, func(a, b Share) int { return cmp.Compare(b.Fraction, a.Fraction) })
+		isFaster := finishTime+minGain.Seconds() <= candidates[0].getFinishTime(size)
 		// A smaller share would not measure its worker.
-		if shares[count-1].Fraction*size >= minLargeSize && finishTime+minGain.Seconds() <= candidates[0].getFinishTime(size) {
+		if isFaster && shares[count-1].Fraction*size >= minLargeSize {
 			return shares
 		}
 	}

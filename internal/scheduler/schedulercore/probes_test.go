@@ -97,3 +97,21 @@ func TestReportedWorkerIsAskedForTunnelsOnlyIfRelaysCannotReachIt(t *testing.T) 
 	assert.Equal(t, []string{"relay-0"}, h.listRelayNames(0))
 	assert.False(t, h.getRecord(0).IsRelayed())
 }
+
+func TestHeartbeatsListSixteenOwnersOfEachSite(t *testing.T) {
+	h := newHarness(t)
+	for range 5 {
+		batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+		for index := range 22 {
+			name, site := fmt.Sprint("gateway-", index), map[bool]string{true: "small", false: "large"}[index < 2]
+			batch.Gateways = append(batch.Gateways, &pb.GatewayReport{Name: name, Site: site, OwnerAddress: name + ":1"})
+		}
+		h.core.ReceiveBatch(batch, h.now)
+		h.runFor(time.Second)
+	}
+	countsBySite := map[string]int{}
+	for _, owner := range h.core.relays.GetOwners() {
+		countsBySite[owner.GetSite()]++
+	}
+	assert.Equal(t, map[string]int{"small": 2, "large": 16}, countsBySite)
+}

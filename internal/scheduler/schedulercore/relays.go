@@ -9,7 +9,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file passes the lists of relays and owners from the gateways' reports, through barriers, to the nodes that need it.
+// This file passes the lists of relays and owners from the gateways' reports, through barriers, to the nodes.
 
 const (
 	// maxRelayCount bounds a barrier.
@@ -38,7 +38,8 @@ func (l *leader) listRelays() *pb.RelayList {
 	if len(relays)+len(owners) == 0 {
 		return nil
 	}
-	return &pb.RelayList{Relays: relays[:min(len(relays), maxRelayCount)], Owners: owners[:min(len(owners), maxRelayCount)]}
+	relays, owners = relays[:min(len(relays), maxRelayCount)], owners[:min(len(owners), maxRelayCount)]
+	return &pb.RelayList{Relays: relays, Owners: owners}
 }
 
 // listAddresses sorts by address. It keeps the previous entries of the gateways that have yet to report in this term.

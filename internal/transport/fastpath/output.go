@@ -74,7 +74,9 @@ func (b *outputBuffer) writeBody(c *connection, data []byte, isChunked bool) {
 		b.appendNumber("", int64(len(data)), 16, "\r\n")
 	}
 	isBuffered := len(b.unsent)+len(data) <= maxBufferedSize
-	plain, canWritePair := c.socket.Conn.(interface{ TryWritePair(first, second []byte) int })
+	plain, canWritePair := c.socket.Conn.(interface {
+		TryWritePair(first, second []byte) int
+	})
 	if canWritePair && !isBuffered && !isChunked && c.tlsState == nil && b.err == nil {
 		// This saves the batch's copy.
 		sentCount := plain.TryWritePair(b.unsent, data)
