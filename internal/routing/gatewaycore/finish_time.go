@@ -15,6 +15,8 @@ const (
 	throughputLifetime = 30 * time.Minute
 	// minUnmeasuredThroughput, in bytes per second, is high enough for each worker to be tried.
 	minUnmeasuredThroughput = 10e6
+	// homeThroughput is that of a link of 20 Mbit/s.
+	homeThroughput = 2.5e6
 	// finishTimeMargin makes smaller differences count as noise.
 	finishTimeMargin = 20 * time.Millisecond
 )
@@ -51,7 +53,7 @@ func (s *Selector) predictTransfer(workerID uint32, size int64, now time.Duratio
 	isUnknown := measured == 0 && latency > maxLocalLatency
 	if isUnknown && size >= minSpreadSize {
 		// Smaller reads measure it at less risk.
-		throughput = minUnmeasuredThroughput
+		throughput = homeThroughput
 	}
 	return prediction{workerID, latency.Seconds(), throughput, health.pendingCount, isUnknown}
 }

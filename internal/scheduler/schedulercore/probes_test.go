@@ -1,6 +1,7 @@
 package schedulercore_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -99,7 +100,8 @@ func TestReportedWorkerIsAskedForTunnelsOnlyIfRelaysCannotReachIt(t *testing.T) 
 }
 
 func TestHeartbeatsListSixteenOwnersOfEachSite(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, 3)
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
 	for range 5 {
 		batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
 		for index := range 22 {
@@ -109,8 +111,12 @@ func TestHeartbeatsListSixteenOwnersOfEachSite(t *testing.T) {
 		h.core.ReceiveBatch(batch, h.now)
 		h.runFor(time.Second)
 	}
+	var latest *pb.RelayList
+	for _, update := range h.gatewayUpdates {
+		latest = cmp.Or(update.GetHeartbeat().GetRelays(), latest)
+	}
 	countsBySite := map[string]int{}
-	for _, owner := range h.core.relays.GetOwners() {
+	for _, owner := range latest.GetOwners() {
 		countsBySite[owner.GetSite()]++
 	}
 	assert.Equal(t, map[string]int{"small": 2, "large": 16}, countsBySite)
