@@ -76,6 +76,7 @@ type Explainer interface {
 	SumRemainingBytes() int64
 	ExplainWorker(worker placement.Worker) string
 	ExplainOrigin() string
+	ListHotChunks(limit int) []*pb.HotChunk
 	GetDownloadRate(worker placement.Worker) (rate float64, isMeasured bool)
 	ExplainChange(change placement.Change) (readyCount int, reason string)
 	ExplainVersion(version placement.Version) string

@@ -9,6 +9,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+const maxHotChunks = 20
+
 // This file and catalog.go answer the API's queries. Every error is a *catalog.Error.
 
 // ErrNotLeader is the answer of a follower to a query that needs the leader's observations.
@@ -53,7 +55,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		status.RefusedClusterId = c.provenForeignNode.clusterID
 	}
 	status.RecoveryCount = c.state.Catalog().CountRecoveries()
-	status.Paused = l.settings.ListPaused()
+	status.Paused, status.HotChunks = l.settings.ListPaused(), l.planner.ListHotChunks(maxHotChunks)
 	if l.settings.Migrating {
 		status.Migration = l.describeMigration()
 		status.Downloads -= status.GetMigration().GetAssignedCopies()

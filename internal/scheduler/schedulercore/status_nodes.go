@@ -80,7 +80,9 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 			ReplicaCount: countRemainingReplicas(worker, l.state.Catalog().Epoch()), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
 		}
 		info.LagSeconds = c.commitTimes.GetAgeAbove(info.GetApplied(), now).Seconds()
-		info.Status.Liveness = getObservedLiveness(worker, observed)
+		if info.Status.Liveness = getObservedLiveness(worker, observed); info.Status.Liveness == placement.Alive {
+			info.Load = tracker.load
+		}
 		if rate, isMeasured := l.planner.GetDownloadRate(worker); isMeasured {
 			info.DownloadRate = &rate
 		}

@@ -33,7 +33,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	if report.GetSequence() <= tracker.sequence || l.isDeadAndRevoked(tracker) {
 		return
 	}
-	tracker.sequence, tracker.sessionSeenAt = report.GetSequence(), now
+	tracker.sequence, tracker.sessionSeenAt, tracker.load = report.GetSequence(), now, report.GetLoad()
 	l.detectReturn(tracker, now)
 	l.observeTunnels(tracker, report.GetTunnels(), now)
 	l.probeWorker(tracker, now)

@@ -37,6 +37,7 @@ type workerTracker struct {
 	applied                          uint64
 	isLagging                        bool
 	laggingUntil                     time.Duration
+	load                             *pb.WorkerLoad
 	// sessionSeenAt is the registration or the latest report of session, even one that awaits a probe.
 	sessionSeenAt time.Duration
 	// offeredBelow is that of the latest report, or zero while it has unrecorded copies.

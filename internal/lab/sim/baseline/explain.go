@@ -5,6 +5,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // CountEndangered returns the visible chunks with fewer listed replicas on
@@ -66,3 +67,6 @@ func (p *Planner) ExplainVersion(version placement.Version) string {
 
 // ExplainDownload describes an assigned replica.
 func (p *Planner) ExplainDownload(placement.Version, placement.Worker) string { return "downloading" }
+
+// ListHotChunks implements schedulercore.Explainer. The baseline ignores reads.
+func (p *Planner) ListHotChunks(int) []*pb.HotChunk { return nil }
