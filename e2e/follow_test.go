@@ -173,7 +173,8 @@ func TestFollowersMirrorAChainThroughFaults(t *testing.T) {
 	})
 	tasks.Go(func() {
 		for revision := 0; ctxtime.Sleep(ctx, 2*time.Second); revision++ {
-			if writtenKey.Load() > 40 {
+			// A correction cancels a pending compaction, so the first one must have ended.
+			if compactionCount.Load() > 0 {
 				t.Log("correction:", correctFirstChunk(ctx, publisher, revision))
 			}
 		}
