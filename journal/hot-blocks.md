@@ -40,7 +40,7 @@ Any failure ends in a direct read. An owner has 250 ms for its status, and 2 s p
 
 ## The target's mix
 
-`sim` counts a site as one cache for the newest chunks. With 3,000 workers of 12.5 to 125 MB/s, 300 gateways, 650,000 chunks, 200 appends/s and 125,000 queries/s of the mix in `scenarios/target.yaml`, for 3 minutes without faults: p50 20.5 ms, p99 156 ms, and 4 of 252,232 sampled queries fail for overload. The busiest uplink is full. One cache for each gateway gives the same figures, so the limit there is popular history, which the model does not cache. `bench` with 10 such workers, 6 gateways and 420 queries/s, the same rate for each worker: p50 2 ms, p99 65 ms, and none of 20,985 fails, at a load of 200.
+`sim` counts a site as one cache for the newest chunks. With 3,000 workers of 12.5 to 125 MB/s, 300 gateways, 650,000 chunks, 200 appends/s and 125,000 queries/s of the mix in `scenarios/target.yaml`, for 3 minutes without faults: p50 20.5 ms, p99 156 ms, and 4 of 252,232 sampled queries fail for overload. The busiest uplink is full. One cache for each gateway gives the same figures, so the head is not the limit; the model caches nothing else. `bench` with 10 such workers, 6 gateways and 420 queries/s, the same rate for each worker: p50 2 ms, p99 65 ms, and none of 20,985 fails, at a load of 200.
 
 ## What remains
 
