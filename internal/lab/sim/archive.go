@@ -43,9 +43,10 @@ func (p *schedulerProcess) executeArchiveRequest(
 		result.Err, delay = errArchiveUnreachable, predecessorDelay+s.settings.SilenceTimeout()
 	case s.isArchiveDown():
 		result.Err = errArchiveUnreachable
+	case s.log.branch != nil:
+		result.Err = s.log.branch.accessArchive(p, request)
 	default:
-		s.archivedSequence = max(s.archivedSequence, request.GetLastSequence())
-		s.log.storeRecords(p.state, request.Records)
+		s.log.storeRequest(p.state, request)
 		if request.URL == "" {
 			result.AdoptedURL, result.AdoptedSequence = archiveURL, request.GetLastSequence()
 		} else if len(request.Records) > 0 {

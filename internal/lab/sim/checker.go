@@ -26,6 +26,8 @@ type checker struct {
 	commitTimes timeline.Timeline
 	newestState *placement.State
 	newest      *snapshot.Snapshot
+	// abandonedNumber is the last that an abandonedBranch has committed.
+	abandonedNumber uint64
 	// transferred is the last snapshot that findSnapshot has built.
 	transferred *snapshot.Snapshot
 	// publications is indexed by commit number.
@@ -217,7 +219,7 @@ func (c *checker) checkReplica(name string, entry *logEntry, follower replica) {
 }
 
 func (c *checker) checkAssignment(name string, assignment *pb.Assignment) {
-	if assignment.Number > c.newest.Number() {
+	if assignment.Number > max(c.newest.Number(), c.abandonedNumber) {
 		c.addViolation("P4", "%s received assignment %d, but the newest commit is %d", name, assignment.Number, c.newest.Number())
 	}
 }

@@ -39,6 +39,7 @@ type disk struct {
 	referenceCounts map[file]int32
 	clusterID       string
 	position        []byte
+	emptiedAt       time.Duration
 	number          uint64
 	// undoLog holds the former content of each file that changed recently, oldest first.
 	undoLog []undoRecord
@@ -183,7 +184,7 @@ func (h *workerHost) replaceDisk(files map[uint64]file) {
 
 func (h *workerHost) emptyDisk() {
 	h.replaceDisk(map[uint64]file{})
-	h.disk.clusterID, h.disk.number, h.disk.position = "", 0, nil
+	h.disk.clusterID, h.disk.number, h.disk.position, h.disk.emptiedAt = "", 0, nil, h.s.now
 }
 
 // rollBackDisk restores the files that the disk had age ago, or when it was last replaced.

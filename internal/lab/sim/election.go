@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -131,12 +130,20 @@ func (l *replicatedLog) electLeader() {
 	// Any prefix of the last term's uncommitted entries may have reached this node.
 	inherited := l.uncommitted[:l.s.random.IntN(len(l.uncommitted)+1)]
 	l.leader, l.uncommitted, l.deliveredCount = leader, nil, 0
+	if l.branch != nil {
+		inherited = nil
+	}
 	for _, entry := range inherited {
 		entry.answer = nil
 		l.commit(entry)
 	}
 	if l.nextRecovery != noRecovery {
 		l.commitRecovery()
+	}
+	if next := l.nextBranch; next != nil {
+		state := next.begin()
+		l.branch, l.nextBranch = next, nil
+		l.replaceState(state)
 	}
 	l.term++
 	leader.term = l.term
@@ -186,8 +193,7 @@ func (l *replicatedLog) startScheduler(host *schedulerHost) {
 	p.core = p
 	p.scheduler = schedulercore.New(schedulercore.Config{
 		Session: max(1, s.random.Uint64()), ClusterID: clusterID, InitialSettings: s.settings, NewPlanner: s.options.NewPlanner,
-		// No simulated fault loses a commit without a recovery, or an archived record.
-		OnLostCommits: func() { s.abort(errors.New("a leader has reported lost commits, although its log has all")) },
+		OnLostCommits: l.observeLostCommits,
 	}, p.machine, p, p.readClock())
 	if host.isDiskEmpty && l.shared == nil {
 		p.replica, p.appliedCount = l.restoreReplica(l.committedCount), l.committedCount

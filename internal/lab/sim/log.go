@@ -19,6 +19,8 @@ type logEntry struct {
 	committedAt time.Duration
 	// recovered is the first checkpoint of an epoch. Such an entry has no command.
 	recovered []byte
+	// isAbandoned means that it belongs to an abandonedBranch.
+	isAbandoned bool
 	// submitted holds the change of each effect that the command applies.
 	submitted []*trackedChange
 	// answer is called if the entry commits in the term of its proposal.
@@ -63,6 +65,8 @@ type replicatedLog struct {
 	// archived is the catalog in the archive, and nextRecovery precedes the next term.
 	archived     *catalog.Catalog
 	nextRecovery recoverySource
+	// branch lasts until the next recovery, and nextBranch begins with the next term. Only tests set them.
+	branch, nextBranch abandonedBranch
 }
 
 func newReplicatedLog(s *simulation) *replicatedLog {
@@ -117,7 +121,7 @@ func (l *replicatedLog) commitDelivered() {
 	if !slices.ContainsFunc(l.hosts[:], isStoringFollower) {
 		return
 	}
-	for l.deliveredCount > 0 {
+	for l.deliveredCount > 0 && l.leader != nil {
 		entry := l.uncommitted[0]
 		l.uncommitted = slices.Delete(l.uncommitted, 0, 1)
 		l.deliveredCount--
@@ -129,17 +133,24 @@ func (l *replicatedLog) commitDelivered() {
 func (l *replicatedLog) commit(entry *logEntry) {
 	leader := l.leader
 	entry.committedAt, leader.applyDelay = l.s.now, 0
-	l.committedCount++
 	startedAt := time.Now()
 	commit := leader.applyEntry(entry)
+	if entry.isAbandoned = l.branch != nil; entry.isAbandoned && !l.branch.checkCommit(leader, commit) {
+		return
+	}
+	l.committedCount++
 	leader.handleCommit(commit)
 	if entry.wallTime > 0 {
 		l.s.recorder.ObserveCycle(entry.wallTime + time.Since(startedAt))
 	}
 	entry.outcome = leader.getOutcome()
-	l.s.checker.checkCommit(entry, commit, leader.replica)
-	if afterCommit := l.s.options.AfterCommit; afterCommit != nil {
-		l.s.abort(afterCommit(commit))
+	if entry.isAbandoned {
+		l.s.checker.abandonedNumber = leader.state.Number()
+	} else {
+		l.s.checker.checkCommit(entry, commit, leader.replica)
+		if afterCommit := l.s.options.AfterCommit; afterCommit != nil {
+			l.s.abort(afterCommit(commit))
+		}
 	}
 	if entry.answer != nil {
 		entry.answer(commit)

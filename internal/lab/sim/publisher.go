@@ -117,7 +117,7 @@ func (p *publisher) buildRequest(change *trackedChange) *pb.ChangeRequest {
 // readPartSize follows the initial load, which has no parts.
 func (p *publisher) readPartSize() {
 	if p.s.scenario.Parts && !p.s.options.OmitsRoots {
-		p.partSize = p.s.log.leader.scheduler.ListDatasets().Datasets[0].Dataset.PartSize
+		p.partSize = p.s.log.getAPILeader().scheduler.ListDatasets().Datasets[0].Dataset.PartSize
 	}
 }
 
@@ -199,7 +199,7 @@ func (p *publisher) sendCall(call *apiCall) {
 		return
 	}
 	s.runAfter(s.settings.HeartbeatInterval+2*s.getMaxRoundTrip()+4*s.drawJitter()+fsyncTime, func() { p.sendCall(call) })
-	leader := s.log.leader
+	leader := s.log.getAPILeader()
 	acceptsChanges := leader != nil && leader.state.ClusterID() != "" && !leader.state.IsRestoring()
 	if !acceptsChanges || s.areSitesPartitioned(scenario.OriginSite, leader.site) {
 		return
@@ -218,7 +218,7 @@ func (p *publisher) sendCall(call *apiCall) {
 		}
 	}
 	leader.runAfter(sendTime+s.drawLatency(scenario.OriginSite, leader.site)+storeTime, func() {
-		if leader != s.log.leader {
+		if leader != s.log.getAPILeader() {
 			return
 		}
 		if call.writer != nil {

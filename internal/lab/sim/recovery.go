@@ -1,6 +1,11 @@
 package sim
 
 import (
+	"errors"
+	"iter"
+	"math"
+	"slices"
+
 	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -18,6 +23,30 @@ const (
 	recoveryFromArchive
 	recoveryFromNewestDisk
 )
+
+// abandonedBranch follows schedulers that run on a rewound log or a rolled-back archive. The checker sees none of their
+// commits, and the API accepts no call.
+type abandonedBranch interface {
+	// begin returns the first state.
+	begin() *placement.State
+	// checkCommit returns false if it has ended the branch instead of the commit.
+	checkCommit(leader *schedulerProcess, commit *schedulercore.Commit) bool
+	accessArchive(p *schedulerProcess, request *schedulercore.ArchiveRequest) error
+	observeLostCommits()
+}
+
+// getAPILeader is nil if no scheduler accepts calls.
+func (l *replicatedLog) getAPILeader() *schedulerProcess {
+	if l.branch != nil {
+		return nil
+	}
+	return l.leader
+}
+
+func (l *replicatedLog) storeRequest(source *placement.State, request *schedulercore.ArchiveRequest) {
+	l.s.archivedSequence = max(l.s.archivedSequence, request.GetLastSequence())
+	l.storeRecords(source, request.Records)
+}
 
 // storeRecords follows a write of records, which are the last of source. A large simulation has no recovery.
 func (l *replicatedLog) storeRecords(source *placement.State, records []*pb.CatalogRecord) {
@@ -38,22 +67,41 @@ func (l *replicatedLog) storeRecords(source *placement.State, records []*pb.Cata
 // commitRecovery ends every term, seals the archive, and replaces the state.
 func (l *replicatedLog) commitRecovery() {
 	recovered := l.decodeState(l.encodeState(l.leader.state))
-	if l.nextRecovery == recoveryFromArchive {
+	isFromDisk := l.nextRecovery == recoveryFromNewestDisk && l.branch == nil
+	if !isFromDisk {
 		recovered = placement.NewFromCatalog(l.archived)
 	}
-	l.s.abort(recovered.Recover(placement.Recovery{
-		SealID: l.s.random.Uint64() | 1, Now: recovered.Catalog().Anchor().Time.Add(l.s.now),
-		ArchivedSequence: l.archived.Sequence(), IsFromDisk: l.nextRecovery == recoveryFromNewestDisk,
-	}))
-	l.nextRecovery, l.archived, l.s.archivedSequence = noRecovery, nil, recovered.Catalog().Sequence()
+	l.sealState(recovered, l.archived.Sequence(), isFromDisk)
+	l.nextRecovery, l.branch, l.archived, l.s.archivedSequence = noRecovery, nil, nil, recovered.Catalog().Sequence()
 	l.storeRecords(recovered, nil)
+	l.replaceState(recovered)
+}
+
+func (l *replicatedLog) sealState(state *placement.State, archivedSequence uint64, isFromDisk bool) {
+	l.s.abort(state.Recover(placement.Recovery{
+		SealID: l.s.random.Uint64() | 1, Now: state.Catalog().Anchor().Time.Add(l.s.now),
+		ArchivedSequence: archivedSequence, IsFromDisk: isFromDisk,
+		Positions: l.leader.scheduler.ListUncoveredPositions(clusterID),
+	}))
+}
+
+// replaceState ends every term.
+func (l *replicatedLog) replaceState(state *placement.State) {
 	for _, host := range l.hosts {
 		if host.process != nil {
 			host.process.stepDown()
 			host.process.archiveWaiters = nil
 		}
 	}
-	l.commit(&logEntry{term: l.term, recovered: l.encodeState(recovered)})
+	l.commit(&logEntry{term: l.term, recovered: l.encodeState(state)})
+}
+
+func (l *replicatedLog) observeLostCommits() {
+	if l.branch != nil {
+		l.branch.observeLostCommits()
+	} else {
+		l.s.abort(errors.New("a leader has reported lost commits, although its log has all"))
+	}
 }
 
 // applyEntry applies an entry to the scheduler's machine, or replaces the machine.
@@ -86,6 +134,24 @@ func (c *checker) observeRecovery(recovered replica) {
 		c.observeDelta(page)
 	}
 	c.checkRecoveredChanges(previous)
+	c.checkRecoveredHistory(previous)
+}
+
+// checkRecoveredHistory checks that the last snapshot before a recovery is still readable, with the same versions.
+func (c *checker) checkRecoveredHistory(previous *snapshot.Snapshot) {
+	listVersions := func(chunks iter.Seq[*snapshot.Chunk]) (ids []uint64) {
+		for chunk := range chunks {
+			ids = append(ids, chunk.Version)
+		}
+		return ids
+	}
+	for dataset := range previous.Datasets() {
+		expected := listVersions(previous.Chunks(dataset.Name, math.MinInt64, math.MaxInt64))
+		chunks, isRetained := c.newest.ChunksAsOf(previous.Number(), dataset.Name, math.MinInt64, math.MaxInt64)
+		if !isRetained || !slices.Equal(listVersions(chunks), expected) {
+			c.addViolation("P2", "a recovery has lost or altered dataset %q of snapshot %d", dataset.Name, previous.Number())
+		}
+	}
 }
 
 // checkRecoveredChanges accepts only the loss of unacknowledged submissions, and the visibility of unresolved ones.
