@@ -45,6 +45,14 @@ func NewReserveEffect() *pb.CatalogEffect {
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_ReserveGeneration{ReserveGeneration: true}}
 }
 
+// MayReserveGeneration takes an effect of the API.
+func MayReserveGeneration(effect *pb.CatalogEffect) bool {
+	if submission := effect.GetSubmitChange(); submission != nil {
+		return submission.GetSupersede() != 0 || len(submission.GetAdds())+len(submission.GetChange().GetRemoves()) == 0
+	}
+	return effect.GetCancelChange() != nil || effect.GetCreateDataset() != nil || effect.GetDeleteDataset() != nil
+}
+
 // reserveGeneration returns the generation that all effects of the current command share, or zero unless
 // HasGenerations.
 func (c *Catalog) reserveGeneration() uint64 {

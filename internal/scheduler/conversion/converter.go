@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
@@ -203,9 +204,14 @@ func (c *Converter) handOverLeadership(ctx context.Context) {
 }
 
 func (c *Converter) commitRaise(ctx context.Context, period *consensus.Leadership) error {
-	entry, err := proto.Marshal(&pb.Command{
-		CommandVersion: catalog.MaxCommandVersion, UnixMilliseconds: c.process.ReadMedianClock().UnixMilli(),
-	})
+	view, now := c.driver.Lock(), c.process.ReadMedianClock()
+	_, err := generation.NewAnchor(view.State.Number()+1, now)
+	if view.Unlock(); err != nil {
+		// The entry would be refused too, but would keep the earlier release from starting again.
+		c.precondition.Store(new(err))
+		return err
+	}
+	entry, err := proto.Marshal(&pb.Command{CommandVersion: catalog.MaxCommandVersion, UnixMilliseconds: now.UnixMilli()})
 	if err != nil {
 		return err
 	}

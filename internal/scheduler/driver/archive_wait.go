@@ -23,7 +23,7 @@ var errArchiveOutage = errors.New("the archive is unavailable")
 
 // checkArchiveBacklog requires the mutex.
 func (d *Driver) checkArchiveBacklog() error {
-	return cmp.Or(d.core.CheckArchiveIsCurrent(), d.core.CheckArchiveBacklog(), d.core.CheckGenerationRate(time.Since(d.startTime)))
+	return cmp.Or(d.core.CheckArchiveIsCurrent(), d.core.CheckArchiveBacklog())
 }
 
 // waitUntilArchived returns nil once the catalog's records up to sequence survive the loss of

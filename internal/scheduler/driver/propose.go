@@ -3,6 +3,7 @@ package driver
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +28,7 @@ func (d *Driver) ProposeCommand(ctx context.Context, command *pb.Command) ([]cat
 	d.mutex.Lock()
 	d.stampCommand(command)
 	isLeader, backlogErr := d.leadership != nil, d.checkArchiveBacklog()
+	rateErr := d.core.CheckGenerationRate(command, time.Since(d.startTime))
 	d.mutex.Unlock()
 	if !isLeader {
 		// The node accepts proposals just before the core learns of its term.
@@ -34,6 +36,9 @@ func (d *Driver) ProposeCommand(ctx context.Context, command *pb.Command) ([]cat
 	}
 	if isUrgent := command.GetMarkDead() != nil || describeUrgentAction(cmp.Or(command.GetEffects().GetEffects()...)) != ""; backlogErr != nil && !isUrgent {
 		return nil, backlogErr
+	}
+	if rateErr != nil {
+		return nil, rateErr
 	}
 	data, err := proto.Marshal(command)
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 
 // getReservationDebt also counts the time that no barrier has committed yet.
 func (l *leader) getReservationDebt(now time.Duration) time.Duration {
-	return l.state.Catalog().GetReservationDebt(l.state.Elapsed() + now - l.intervalStartedAt)
+	return l.state.Catalog().GetReservationDebt(l.proposedElapsed + now - l.intervalStartedAt)
 }
 
 func (l *leader) getDecisionDelay(now time.Duration) time.Duration {
@@ -32,12 +32,13 @@ func (l *leader) observeDecisions(step *planner.Step) {
 	}
 }
 
-// CheckGenerationRate returns a transient error while the API's effects have exceeded the rate.
-func (c *Core) CheckGenerationRate(now time.Duration) error {
-	if l := c.leader; l != nil && l.getReservationDebt(now) > generation.MaxDebt {
-		return catalog.Errorf(catalog.Unavailable,
-			"cancellations, new datasets and requests that change nothing have exceeded %d commits a second",
-			time.Second/generation.Interval)
+// CheckGenerationRate returns a transient error for a command of the API that may reserve a generation above the rate.
+func (c *Core) CheckGenerationRate(command *pb.Command, now time.Duration) error {
+	if l := c.leader; l == nil || l.getReservationDebt(now) <= generation.MaxDebt ||
+		!slices.ContainsFunc(command.GetEffects().GetEffects(), catalog.MayReserveGeneration) {
+		return nil
 	}
-	return nil
+	return catalog.Errorf(catalog.Unavailable,
+		"cancellations, new datasets and requests that change nothing have exceeded %d commits a second",
+		time.Second/generation.Interval)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -100,7 +101,8 @@ func (c *Core) holdUnarchivedPublications(now time.Duration) {
 func (c *Core) releasePublications(storedSequence uint64, now time.Duration) (hasReleased bool) {
 	o := c.output
 	o.storedSequence = max(o.storedSequence, storedSequence)
-	for len(o.held) > 0 && (o.held[0].sequence <= o.storedSequence || now >= o.held[0].deadline) {
+	progress := generation.Progress{Archived: o.storedSequence, Witnessed: o.storedSequence}
+	for len(o.held) > 0 && progress.IsReleased(o.held[0].sequence, now >= o.held[0].deadline) {
 		for _, update := range o.held[0].updates {
 			if c.gateways.Find(update.stream) != nil {
 				update.send()

@@ -55,6 +55,8 @@ type leader struct {
 	// The next periodic barrier commits the time since intervalStartedAt, when intervalNumber was the newest.
 	intervalStartedAt time.Duration
 	intervalNumber    uint64
+	// proposedElapsed is the state's elapsed time once the barriers up to intervalStartedAt are committed.
+	proposedElapsed time.Duration
 
 	nextCycleAt, nextBarrierAt time.Duration
 	// extraCycleAt is when a requested cycle is due, or never.
@@ -85,7 +87,8 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 		planner: core.config.NewPlanner(current, now), collector: planner.NewCollector(current),
 		objects:           objectcore.NewTracker(current, &core.objectSlots, core.output.CheckObject),
 		intervalStartedAt: now, intervalNumber: current.Number(), usagePeriod: current.Elapsed(),
-		lastTickAt: now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
+		proposedElapsed: current.Elapsed(),
+		lastTickAt:      now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
 	}
 	l.pipeline.dueAt = timeline.Never
 	// The first barrier asks for reports, which the first cycle should see.

@@ -74,6 +74,7 @@ func (l *leader) getBarrierPeriod() time.Duration {
 func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 	barrier.ElapsedNanoseconds, barrier.ElapsedSince = int64(min(now-l.intervalStartedAt, l.getPauseThreshold())), l.intervalNumber
 	l.intervalStartedAt, l.intervalNumber = now, l.state.Number()
+	l.proposedElapsed += time.Duration(barrier.ElapsedNanoseconds)
 
 	timers := &pb.LeaderTimers{
 		WorkerSilenceMilliseconds: map[uint32]int64{}, GatewaySilenceMilliseconds: map[string]int64{},
