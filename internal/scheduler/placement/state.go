@@ -96,6 +96,9 @@ func (s *State) ClusterID() string { return s.catalog.ClusterID() }
 // Number is the newest commit number.
 func (s *State) Number() uint64 { return s.number }
 
+// Term is the Raft term of the last command.
+func (s *State) Term() uint64 { return s.term }
+
 // CommitCount rises by one with each number, and is equal on all schedulers.
 func (s *State) CommitCount() uint64 { return s.commitCount }
 

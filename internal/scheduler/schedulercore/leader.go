@@ -184,7 +184,8 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 			l.formerInterval = formerInterval{}
 		}
 	}
-	if commit.Command.GetBarrier() != nil {
+	// A deposed leader can apply its successor's barriers, which do not show that its own log is complete.
+	if commit.Command.GetBarrier() != nil && l.state.Term() == l.term {
 		l.finishWitnessCheck(now)
 	}
 	l.observeRosterCommit(commit)
