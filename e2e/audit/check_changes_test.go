@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 )
 
 // checker compares a history with a model of the catalog, built from what the publishers sent.
@@ -174,10 +176,16 @@ func (c *checker) checkSamples() {
 			c.checkRule("P3 floor", len(listed.Replicas)+len(c.damaged[listed.Version]) >= replicaFloor, "snapshot %d lists %+v", s.Snapshot, listed)
 		}
 	}
-	var epoch uint64
-	for _, snapshot := range c.RecoveredSnapshots {
-		c.checkRule("recovery epoch", snapshot>>epochShift > epoch, "a recovery from epoch %d gave epoch %d", epoch, snapshot>>epochShift)
-		epoch = snapshot >> epochShift
+	var before uint64
+	for index, snapshot := range c.RecoveredSnapshots {
+		for _, s := range c.Samples {
+			if s.End < c.Recoveries[index].Start {
+				before = max(before, s.Snapshot)
+			}
+		}
+		c.checkRule("recovery epoch", generation.GetGeneration(snapshot) > generation.GetGeneration(before),
+			"a recovery after snapshot %d gave snapshot %d", before, snapshot)
+		before = snapshot
 	}
 }
 

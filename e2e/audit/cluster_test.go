@@ -223,6 +223,7 @@ type clusterStatus struct {
 	PendingChanges   int    `json:"pendingChanges,string"`
 	ChunksBelowFloor int    `json:"chunksBelowFloor,string"`
 	Restoring        bool   `json:"restoring"`
+	RecoveryCount    int    `json:"recoveryCount"`
 	// Migration is nil unless one is in progress.
 	Migration *struct{ AdoptionFinished bool }
 }

@@ -19,7 +19,6 @@ const (
 
 	// A chunk is one or more slots of one group.
 	slotKeys, groupKeys, datasetKeys = 64, 4 * 64, 32 * 64
-	epochShift                       = 40
 )
 
 // interval is a span of the recorder's monotonic clock.

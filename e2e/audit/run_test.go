@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 )
 
 func forkRandom(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
@@ -207,6 +209,7 @@ func (c *cluster) runRecovery(stoppedNodes []*node) {
 	c.waitUntilReady(c.workers...)
 	c.waitUntil("every chunk has its floor", func() bool { return c.getStatus().ChunksBelowFloor == 0 })
 	c.updateHistory(func(h *history) {
+		assert.Greater(c.t, status.RecoveryCount, len(h.Recoveries), "the number of seals")
 		h.Recoveries, h.RecoveredSnapshots = append(h.Recoveries, interval{start, c.getTime()}), append(h.RecoveredSnapshots, status.Snapshot)
 	})
 }
