@@ -4,21 +4,27 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
 )
 
-// requireCloneIsNotFollowed takes a source whose schedulers are stopped, and whose last revision is 1.
-func (w workspace) requireCloneIsNotFollowed(dev *devCluster, cloneFlag string) {
+func (w workspace) waitUntilCloneAcceptsAChange(cloneFlag string) {
 	waitUntil(w.t, "the clone accepts a change", func() bool {
 		_, _, err := w.tryCommand("dataset create staging %s", cloneFlag)
 		return err == nil
 	})
+}
+
+// requireCloneIsNotFollowed takes a source whose schedulers are stopped, and whose last revision is 1.
+func (w workspace) requireCloneIsNotFollowed(dev *devCluster, cloneFlag string) {
+	w.waitUntilCloneAcceptsAChange(cloneFlag)
 	// The retries of this command also give the nodes the time to dial the clone.
 	_, _, err := w.tryCommand("dataset create later")
 	assert.Error(w.t, err, "the source's client has reached the clone")
@@ -117,4 +123,36 @@ func replaceLearnedAddresses(t *testing.T, directory string) {
 	content, err = json.Marshal(record)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
+}
+
+// The clone's backup precedes the revocation, so only the source knows of it.
+func TestRevokedClientDoesNotFollowACloneAtAFallbackAddress(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	revokedFlag := "--config " + strings.TrimSpace(w.runCommand("token create --role admin --name former"))
+	w.runCommand("dataset list %s", revokedFlag)
+	cloneFlag := w.startEmptySchedulersAtFormerAddress(dev)
+	// It learns that the source has left that address.
+	w.runCommand("dataset list %s", revokedFlag)
+	w.runCommand("node revoke former")
+	w.runCommand("restore cluster.backup --wait=false %s", cloneFlag)
+	assert.Contains(t, w.runFailingCommand("dataset create later %s", revokedFlag), "revoked")
+	killSchedulers(t, dev)
+	w.waitUntilCloneAcceptsAChange(cloneFlag)
+	w.runFailingCommand("dataset create later %s", revokedFlag)
+	assert.NotContains(t, w.runCommand("dataset list %s", cloneFlag), "later")
+}
+
+// The client has the same files and gets the same answers as one whose cluster was restored at that address.
+func TestClientThatHasNeverReachedItsClusterDoesNotFollowAClone(t *testing.T) {
+	testenv.ExpectFailure(t, "the source's client has reached the clone")
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	cloneFlag := w.startEmptySchedulersAtFormerAddress(dev)
+	w.runCommand("restore cluster.backup --wait=false %s", cloneFlag)
+	killSchedulers(t, dev)
+	w.forgetClusterOfClient()
+	w.waitUntilCloneAcceptsAChange(cloneFlag)
+	_, _, err := w.tryCommand("dataset create later")
+	require.Error(t, err, "the source's client has reached the clone")
 }

@@ -133,10 +133,11 @@ func (s *server) connectParts(archiveLocator *archive.Locator, config Config, pr
 	s.reports = reports.NewForwarder(p, s.driver, peerClient)
 	s.workers = workercheck.NewInspector(p, s.driver, peerClient, s.handshakes, workerDialer)
 	s.objects = objectcheck.NewChecker(p, s.driver, peerClient, s.origins, archiveLocator, s.workers.OpenCopy)
+	s.converter = conversion.NewConverter(p, s.driver, peerClient, archiveLocator, config.ForcesUpgrade)
 	s.recovery = recovery.NewManager(p, s.driver, recovery.Config{
 		Peers: peerClient, Objects: s.objects, Origins: s.origins, ArchiveLocator: archiveLocator, DataDirectory: config.DataDirectory, CredentialsDirectory: config.CredentialsDirectory,
+		CheckConversion: s.converter.CheckRoster,
 	})
-	s.converter = conversion.NewConverter(p, s.driver, peerClient, archiveLocator, config.ForcesUpgrade)
 	s.committer = leadercommit.NewCommitter(p, s.driver, peerClient)
 
 	s.objectCache = objectcache.New(p, peerClient)

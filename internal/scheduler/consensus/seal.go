@@ -138,6 +138,11 @@ func (n *Node) GetSealedHistoryID() string {
 // AuthorizeRecovery sets Recovery.IsAuthorized, until this node has a leader.
 func (n *Node) AuthorizeRecovery() { n.archive.isAuthorized.Store(true) }
 
+// AwaitsElection reports whether this node's log is complete, and the members that it reaches need no recovery.
+func (n *Node) AwaitsElection() bool {
+	return n.buildStatus().isComplete() && selectNominee(n.listWorkingMembers()) == ""
+}
+
 // DeclareCopy offers copyID for Recovery.CopyID, until this node has a leader. A repetition returns the
 // first ID, with which a member may be sealing the archive, if this node or a peer that it has polled has one.
 func (n *Node) DeclareCopy(copyID string) string {

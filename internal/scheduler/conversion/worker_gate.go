@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
@@ -24,7 +25,7 @@ type workerGate struct {
 // ObserveWorkers wraps the handler of the workers' streams, which refuses them while the conversion is pending.
 func (c *Converter) ObserveWorkers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if c.IsPending() {
+		if !c.isCurrent.Load() {
 			if identity, err := c.process.Credentials.Authorize(request.TLS, pki.RoleWorker); err == nil {
 				// An earlier release sends no level.
 				level, _ := strconv.Atoi(request.Header.Get(nodeprotocol.FeatureLevelHeader))
@@ -38,11 +39,28 @@ func (c *Converter) ObserveWorkers(next http.Handler) http.Handler {
 }
 
 // checkWorkers fails while too few workers are upgraded.
-func (c *Converter) checkWorkers() error {
+func (c *Converter) checkWorkers() error { return c.checkUpgrades(c.listRegisteredWorkers()) }
+
+// CheckRoster fails while a recovery must not seal recovered, because that would convert it too early.
+func (c *Converter) CheckRoster(recovered *catalog.Catalog) error {
+	if recovered.HasGenerations() {
+		return nil
+	}
+	isUpgraded := map[string]bool{}
+	for _, name := range recovered.Roster().GetNames() {
+		if !recovered.IsRevoked(name) {
+			isUpgraded[name] = false
+		}
+	}
+	return c.checkUpgrades(isUpgraded)
+}
+
+// checkUpgrades maps each worker's name to what the state shows of its upgrade.
+func (c *Converter) checkUpgrades(isUpgraded map[string]bool) error {
 	if c.workers.isForced {
 		return nil
 	}
-	isUpgraded, upgradedCount := c.listRegisteredWorkers(), 0
+	upgradedCount := 0
 	c.workers.mutex.Lock()
 	defer c.workers.mutex.Unlock()
 	for name, wasUpgraded := range isUpgraded {

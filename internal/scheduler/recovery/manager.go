@@ -18,6 +18,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/protocol/clusterid"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcheck"
@@ -37,6 +38,7 @@ type Manager struct {
 	credentialsDirectory string
 	peers                *peers.Client
 	startedAt            time.Time
+	checkConversion      func(*catalog.Catalog) error
 	// hasConflict means that the log lacks commits, or that this scheduler has sealed its history.
 	hasConflict atomic.Bool
 	// conflictFailure is the error of the last recovery that the conflict has started, or nil.
@@ -69,6 +71,8 @@ type Config struct {
 	DataDirectory string
 	// CredentialsDirectory holds what must outlive DataDirectory.
 	CredentialsDirectory string
+	// CheckConversion fails while the catalog of an earlier release must not be sealed.
+	CheckConversion func(*catalog.Catalog) error
 }
 
 // NewManager reads nothing.
@@ -76,6 +80,7 @@ func NewManager(process *process.Process, driver *driver.Driver, config Config) 
 	return &Manager{
 		process: process, driver: driver, restoreSlots: semaphore.NewWeighted(1), peers: config.Peers, startedAt: time.Now(),
 		objects: config.Objects, origins: config.Origins, archiveLocator: config.ArchiveLocator, dataDirectory: config.DataDirectory, credentialsDirectory: config.CredentialsDirectory,
+		checkConversion: config.CheckConversion,
 	}
 }
 
@@ -131,6 +136,11 @@ func (m *Manager) AuthorizeRecovery(ctx context.Context, caller pki.Identity, as
 	if !isCopy {
 		if err := m.checkPeersHaveNoLeader(ctx); err != nil {
 			return "", err
+		}
+		// The caller repeats the call, and so reaches the next leader, which may be waiting for a waiver.
+		if m.process.Node.AwaitsElection() {
+			return "", connect.Errorf(connect.CodeUnavailable,
+				"scheduler %q needs no recovery, and waits for an election, which needs two schedulers", m.process.Name)
 		}
 	}
 	m.process.Logger.Warn("an administrator has authorized a recovery", "caller", caller.Name, "archive", found.URL(), "as_copy", isCopy)

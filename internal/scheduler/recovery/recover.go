@@ -91,6 +91,9 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 		m.process.Logger.Warn("recovering from the archive alone", "reason", unusableReason)
 		state = placement.NewFromCatalog(archived)
 	}
+	if err := m.checkConversion(state.Catalog()); err != nil {
+		return err
+	}
 	input := m.newRecoveryInput(state.ClusterID(), head)
 	input.ArchivedSequence, input.IsFromDisk = head.LastSequence, unusableReason == nil
 	payload := newSealPayload(head, state.Catalog())

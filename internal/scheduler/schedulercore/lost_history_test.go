@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
@@ -479,4 +480,15 @@ func TestRecoveryFollowsOneWhoseConfirmationTheArchiveLacks(t *testing.T) {
 		require.NoError(t, h.tryRestartWorker(index, disk.buildHello()))
 	}
 	h.requireEndOfRecovery()
+}
+
+// Workers up to v0.4.0 have no authentic position, so the leader has the inputs of one that has lost nothing.
+func TestWorkersWithoutPositionsRevealARollback(t *testing.T) {
+	testenv.ExpectFailure(t, "the rolled-back archive is served")
+	h := newHarness(t, 3)
+	archived := h.encodeBackup()
+	h.commitWithPosition()
+	h.stopWorkers()
+	h.sealArchive(archived, false)
+	h.requireRollbackRefusal()
 }
