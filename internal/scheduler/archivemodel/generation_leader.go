@@ -85,6 +85,10 @@ func (v *leaderView) visitArchiveSteps() {
 // getGeneration returns that of the leader's snapshot number.
 func (v *leaderView) getGeneration() uint8 { return max(v.records.published, v.released) }
 
+func (v *leaderView) getPosition() position {
+	return position{v.findConfirmedPrefix(v.log, v.archived), v.getGeneration()}
+}
+
 func (v *leaderView) coversPosition(stored position) bool {
 	return v.records.history.CoversPosition(
 		v.decodePosition(stored),
@@ -162,9 +166,9 @@ func (v *leaderView) visitWorkerSteps() {
 			v.reportViolation(s, !v.isAccepted(v.log, worker.stored), lostHistoryUnnoticed)
 			next := &s.workers[index]
 			// A new leader may know of fewer archived records than the worker.
-			if archived := v.records.prefixes[v.archived]; archived == worker.stored.log ||
-				!v.hasPrefix(worker.stored.log, archived) {
-				next.stored = position{archived, v.getGeneration()}
+			if own := v.getPosition(); own.log == worker.stored.log || !v.hasPrefix(worker.stored.log, own.log) ||
+				v.logs[worker.stored.log].history.GetLineageID() != v.records.history.GetLineageID() {
+				next.stored = own
 			}
 			if worker.vote == 0 && isProven || worker.vote != 0 && v.coversVote(worker.vote) {
 				next.vote = v.log
@@ -173,7 +177,7 @@ func (v *leaderView) visitWorkerSteps() {
 	}
 	confirmed := v.selectWorkers(func(worker generationWorker) bool {
 		return worker.vote == v.log ||
-			worker.vote == 0 && worker.stored == position{v.records.prefixes[v.archived], v.getGeneration()}
+			worker.vote == 0 && worker.stored == v.getPosition()
 	})
 	v.step(
 		"counts the committee",
@@ -200,7 +204,7 @@ func (v *leaderView) resolvePosition(s *generationState, stored position) {
 }
 
 func (v *leaderView) visitRecoveryEnd() {
-	sealed := v.selectWorkers(func(worker generationWorker) bool { return v.hasPrefix(worker.stored.log, v.log) })
+	sealed := v.selectWorkers(func(worker generationWorker) bool { return worker.stored.generation == v.getGeneration() })
 	evidence := generation.RecoveryEvidence{
 		RosterSize: bits.OnesCount8(
 			uint8(v.records.roster),
@@ -210,7 +214,7 @@ func (v *leaderView) visitRecoveryEnd() {
 		IsWaived:        v.isWaived || v.omission == omitRecoveryMajority,
 	}
 	v.step("ends its recovery", evidence.PermitsPublication(), func(s *generationState, leader *generationLeader) {
-		leader.isWaived = false
+		leader.isWaived, leader.log = false, v.appendRecord(leader.log, record{kind: confirmationRecord})
 		v.showGeneration(s, leader, v.records.published)
 	})
 }

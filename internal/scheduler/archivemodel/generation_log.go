@@ -21,6 +21,8 @@ const (
 	checkpointRecord
 	sealRecord
 	lineageRecord
+	// confirmationRecord follows the seals of a recovery once that has heard the workers.
+	confirmationRecord
 )
 
 // changeSet has one bit for each change. That bit is also the change's ID.
@@ -88,6 +90,19 @@ func newLogTable(omitted omission) *logTable {
 func (t *logTable) hasPrefix(log, prefix logID) bool {
 	prefixes, sequence := t.logs[log].prefixes, int(t.logs[prefix].getSequence())
 	return sequence < len(prefixes) && prefixes[sequence] == prefix
+}
+
+// findConfirmedPrefix returns the log up to archivedSequence, or else up to the first seal that is unconfirmed by then.
+func (t *logTable) findConfirmedPrefix(log logID, archivedSequence uint8) logID {
+	prefixes, isConfirmed := t.logs[log].prefixes, true
+	confirmed := prefixes[1]
+	for _, prefix := range prefixes[2 : max(archivedSequence, 1)+1] {
+		kind := t.logs[prefix].last.kind
+		if isConfirmed = kind == confirmationRecord || isConfirmed && kind != sealRecord && kind != lineageRecord; isConfirmed {
+			confirmed = prefix
+		}
+	}
+	return confirmed
 }
 
 func (t *logTable) decodePosition(stored position) generation.Position {
@@ -174,7 +189,7 @@ func (l *recordLog) applyOtherRecord(added record) {
 		l.queue = l.listReservationsAbove(added.generation)
 	case rosterRecord:
 		l.previousRoster, l.roster, l.rosterSequence = l.roster, added.roster, l.getSequence()
-	default:
+	case checkpointRecord:
 		l.history.TrimHashes(1)
 	}
 }
