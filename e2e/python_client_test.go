@@ -18,7 +18,8 @@ type pythonClient struct {
 }
 
 func newPythonClient(t *testing.T) *pythonClient {
-	c := &pythonClient{workspace: newWorkspace(t), interpreter: findPython(t, "duckdb, fsspec, pip, polars, pyarrow, setuptools")}
+	c := &pythonClient{workspace: newWorkspace(t)}
+	c.interpreter = findPython(t, "duckdb, fsspec, pip, polars, pyarrow, setuptools")
 	var err error
 	c.repository, err = filepath.Abs("..")
 	require.NoError(t, err)

@@ -25,7 +25,7 @@ An index is the ZIP member `TABLE.index`, so it is placed, proven and patched li
 - **The digest has 28 bytes** of SHA-256, so 112 bits against collisions. With 32, three indexes would take 25.4% (calculated) instead of 23.3%.
   It covers each row's key, ordinal and SHA-256, so a row is hashed once for all indexes.
 - **A row's encoding is its JSON,** as a scan writes it. One filter then serves both formats at the gateway, and the bytes equal those of the pages
-  by construction. The price: that JSON is frozen, and Arrow output will have to parse it.
+  by construction. The price: that JSON is frozen, and [Arrow output](arrow.md) has to parse it.
 - **An entry ends after 64 KiB of rows.** A query of a few blocks of a popular contract then gets about 100 other rows at each end.
 - **Hints list keys, not row numbers,** which every inserted row would shift. Only the worker reads them, so they have no proof.
 - **The header summarizes JSON Lines:** each field's types, and where it occurs. A filter on JSON Lines can fail at a row that it does not select.
@@ -66,22 +66,56 @@ Over those 20,000 small chunks, a hash, a rare contract or a wallet took 2.5 to 
 Three indexes add 23.3%, and take 20 CPU seconds and 2 GB to build: 4.8 s on eight processors at a load of 54, and 6.2 and 8.5 s more for `chunk put` at loads of 115 and 103.
 With the layout for patches, the patch for the last 10 blocks grows from 112 to 302 kB.
 
-## Where the time goes
+## The workers' CPU time
 
-| a rare contract in one chunk | time | limit |
-| --- | --- | --- |
-| round trip | 80 ms | 80 ms |
-| worker: index and proofs | 0.1 ms | |
-| worker: rows, on up to four threads | 30 to 55 ms; 50 ms of CPU, and 63 before the dictionaries were deferred | about 5 ms of CPU for each row: one page of each column |
-| gateway | 0.9 ms of CPU | |
+64 clients with 2,000 different contracts got 165 queries/s from three holders with eight cores together. The gateway needs 0.8 ms for each.
+A default page has 20,000 rows or 1 MB, and a rare contract's 7.5 rows are in as many pages of each column.
 
-64 clients with 2,000 different contracts got 125 queries/s, and 165 with deferred dictionaries. By its CPU time, the gateway could serve about 4,000. The three holders got eight cores together. A profile of their code has 60% in zstd,
-because a default page has 20,000 rows. 400 queries/s need about 20 cores of holders (calculated), or small pages: with the layout for patches a query takes 20 to 27 ms.
-The first guess, that walking page headers would dominate, was wrong: it takes 6%.
+| step, without sockets | CPU time for a query |
+| --- | --- |
+| before | 50 ms |
+| zstd blocks and values are decoded only up to the last selected row; the indexed column is decompressed once; runs of keys are compared in blocks | 24 ms |
+| a worker caches footers and the locations of pages | 22 ms |
+| it also caches the rows of each key | 17 ms |
+
+Three holders then served 600 to 670 queries/s with 11 to 12 cores, at 18 ms each and a load of 140 to 170. At a load of 300 they got 2.6 cores, and served 110 to 120.
+70% of the rest is zstd, about half a page of five columns for each row. Only smaller pages reduce that.
+A worker estimates the blocks from the row's position, and decodes the whole page if that falls short. Snappy pages are always decoded whole.
+
+Rejected by calculation: storing rare values' rows in the index, or their ordinals in the hints, exceeds 25% of storage. A cache of decoded pages needs 1 GB for one chunk.
+
+## The builder
+
+Hashing values from their columns instead of the rows' JSON, a radix sort, and gathering rows in blocks took three indexes from 19.9 to 13.1 CPU seconds in consecutive runs,
+with the same bytes. A quarter of the rest is SHA-256. `chunk put` on eight processors takes 2.3 s more with them at a load of 110, and 6.6 s more at 280.
+
+## Reading ahead in order
+
+The most popular contract took 4.1 to 8.6 s, although its 39 MB need 1.1 s on three links. A trace showed one request at a time, for seconds. The goroutines of 64 pieces
+had reserved the memory for reading ahead in any order, so late pieces held it, and early ones ran only once they were current. Reserving in key order gave 2.1 s.
+The first guess, that all pieces went to one holder, was wrong.
+
+20,000 small chunks on 200 workers, 80 ms away, took 3.4 to 15.9 s with 1,024 chunks in flight (median 5.5 s, 18 queries). With 4,096 and ordered reservations they took 2.9 to 9.5 s
+(median 3.9 s; 3 of 14 above 5 s). The versions alternated, at a load of 140 to 250. The gateway's 0.22 ms of CPU for each chunk is now the limit.
+
+## Against DuckDB
+
+One chunk on three workers, 80 ms away at 100 Mbit/s, and no cache. DuckDB, with eight threads, read the tables' URLs at the same gateway through fsspec, because its `httpfs` was not available.
+
+| query | rows | chunksched, two runs | DuckDB, two runs |
+| --- | --- | --- | --- |
+| rare contract | 5 | 0.12 to 0.13 s | 7.3 to 8.2 s |
+| wallet | 3 | 0.10 s | 6.3 to 8.1 s |
+| transaction | 1 | 0.12 s | 11.9 to 13.5 s |
+| contract of rank 100 | 3,377 | 0.9 s | 12.7 to 15.8 s |
+| most popular contract | 453,185 | 2.3 to 3.0 s | 9.7 to 11.9 s |
+| unindexed field | 5 | 6.7 to 7.6 s | 10.2 to 12.2 s |
+
+The load was 80 to 300. The unindexed filter took 10 to 11 s when the links had just been limited, because the gateway still preferred the holder that had been fastest.
+DuckDB makes 6 to 30 large reads, and so often loads one holder. Spread evenly over all three, its 113 to 217 MB would take 3 to 6 s (calculated).
 
 ## What remains
 
-- Decompress a page only up to its last selected row (estimated at a third of the worker's time), and cache footers and dictionaries on workers.
 - Every chunk is asked. A locator over many chunks would make a hash's history two round trips.
 - A request repeats its filter, so 100,000 values over many chunks are slow. Values whose entries span a whole chunk, with over about 15 MB of rows, read pages.
 - A worker can claim that an answer is too long, which costs round trips and at worst the pages. It can also decline only values that exist, which test scans do not notice.

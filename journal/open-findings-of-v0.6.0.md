@@ -5,6 +5,5 @@ The README's known issues have the rest. Those marked "none yet" still need a te
 ## Smaller findings
 
 - `TestSmallScenarioKeepsEveryPromise` failed once at a load of 200 to 300 on 32 cores. Joins yielded without limit, which is fixed. The schedulers also barely committed for 15 s, for an unknown reason.
-- With an index, `chunk put` refuses a table with a column that filters cannot read.
 - Submitting the visible bytes again as `content`, with a fresh base, creates a needless version.
 - A provider's loss in `scenarios/target.yaml` leaves 5.6 million chunks below their floor when the scenario ends, so its repair times are cut off.

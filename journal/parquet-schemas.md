@@ -23,4 +23,4 @@ Accepted pending chunks count as neighbors, so an import into an empty dataset f
 
 Comparing the footers' schema elements would refuse one table from two writers. The comparison therefore ignores the order of columns, nullability, `INT(64, signed)` annotations, the physical type of decimals and the names inside lists and maps. `TestWritersOfOneTableAgreeOnItsSchema` checks eleven columns from DuckDB and from two encodings of pyarrow. polars is untested.
 
-A column of only nulls, which pyarrow gives the type `NULL`, counts as changed. The hash in a manifest is trusted like its other fields.
+A column of only nulls, which pyarrow gives the type `NULL`, counts as changed, unless [the client gives it a type](null-columns.md). The hash in a manifest is trusted like its other fields.

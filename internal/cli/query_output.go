@@ -2,9 +2,11 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"strconv"
 
@@ -117,7 +119,7 @@ func (x *parquetExport) copyAnswer(ctx context.Context, source *client.Client) e
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: it has ended before key %d: %v", client.ErrIncomplete, x.query.From, reader.Err()) //nolint:errorlint // It may be nil.
+	return fmt.Errorf("%w: %w", client.ErrIncomplete, cmp.Or(reader.Err(), io.ErrUnexpectedEOF))
 }
 
 func (x *parquetExport) newSchemaError() error {

@@ -41,19 +41,18 @@ func (q *rowsQuery) runArrowScan(request scan.Request) error {
 	}
 	err := scan.Run(q.request.Context(), request)
 	q.explanation.update(func() { q.explanation.RowCount = writer.RowCount })
-	q.stopKeepAlive()
 	if err == nil {
+		q.stopKeepAlive()
 		return writer.Finish(request.NextKey)
 	}
-	// The abort follows in any case.
-	failure := convertError(err)
+	failure, nextKey := convertError(err), (*int64)(nil)
 	if change, hasChanged := errors.AsType[*scan.SchemaChangeError](err); hasChanged {
+		nextKey = &change.NextKey
 		failure = newProblem(codeSchemaChanged, "%v: continue with from=%d", err, change.NextKey)
-		_ = writer.Abort(&change.NextKey, failure.Status, string(failure.Code), failure.Detail)
-	} else if q.headerSent && slices.Contains(repeatableCodes, failure.Code) {
-		_ = writer.Abort(nil, failure.Status, string(failure.Code), failure.Detail)
-	} else {
+	} else if !q.headerSent || !slices.Contains(repeatableCodes, failure.Code) {
 		return err
 	}
+	q.stopKeepAlive()
+	_ = writer.Abort(nextKey, failure.Status, string(failure.Code), failure.Detail) // The abort follows in any case.
 	return failure
 }

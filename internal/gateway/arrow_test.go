@@ -2,7 +2,9 @@ package gateway_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -129,4 +131,43 @@ func TestAnotherSchemaEndsAnArrowStreamInsideAMessage(t *testing.T) {
 	assert.Equal(t, http.StatusUnprocessableEntity, answer.status)
 	assert.Contains(t, string(answer.body), `"no_schema"`)
 	assert.Equal(t, http.StatusBadRequest, g.get(datasetPath+"/rows?format=csv").status)
+}
+
+func TestSilentArrowStreamHasEmptyBatches(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	putTextRows(t, cluster, 0, 10, "x")
+	putTextRows(t, cluster, 10, 20, "y")
+	g := startGateway(t, cluster)
+	stalledVersion := g.listChunks("").Chunks[1].Version
+	stall, endStall := context.WithCancel(t.Context())
+	defer endStall()
+	cluster.SetFaults(func(_ *fakecluster.Worker, version uint64) (fault fakecluster.Fault) {
+		if version == stalledVersion {
+			<-stall.Done()
+		}
+		return fault
+	})
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, g.url+arrowQuery, nil)
+	require.NoError(t, err)
+	request.Header.Set("Chunksched-Keep-Alive", "100")
+	response, err := g.client.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var body bytes.Buffer
+	reader, err := ipc.NewReader(io.TeeReader(response.Body, &body))
+	require.NoError(t, err)
+	for emptyCount := 0; emptyCount < 3; {
+		require.True(t, reader.Next(), reader.Err())
+		if reader.RecordBatch().NumRows() == 0 {
+			emptyCount++
+		}
+	}
+	endStall()
+	_, err = io.Copy(&body, response.Body)
+	require.NoError(t, err)
+	decoded := readArrow(t, body.Bytes())
+	require.NoError(t, decoded.err)
+	assert.Equal(t, listKeyPairs(0, 20), decoded.keys)
+	assert.Contains(t, decoded.metadata, map[string]string{"next_key": "10"})
 }

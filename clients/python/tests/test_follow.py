@@ -9,10 +9,11 @@ import sys
 import time
 import unittest
 from contextlib import closing
+from itertools import islice
 from typing import Any
 
 import pyarrow as pa
-from chunksched import Client, GatewayError
+from chunksched import Client, GatewayError, UnavailableError
 from cluster import GATEWAY_URLS, GATEWAYS, CuttingProxy, put_table, run_command
 
 TIMEOUT_SECONDS = 120
@@ -107,6 +108,14 @@ class FollowTest(unittest.TestCase):
                 self.assertEqual(update.next_key, 100)
             updates.close()
             self.assertGreater(proxy.cut_count, 0)
+
+    def test_update_that_never_arrives_whole_ends_the_stream(self) -> None:
+        snapshot = Chain("stuck").put_chunk(0, 0)
+        with CuttingProxy(2000) as proxy, Client(proxy.url, retry_timeout=0) as client:
+            updates = client.follow("stuck", table="logs", min_snapshot=snapshot)
+            with self.assertRaises(UnavailableError):
+                for update in islice(updates, 100):
+                    self.assertEqual(update.rows, [])
 
     def test_refusal_ends_the_stream(self) -> None:
         snapshot = Chain("refused").put_chunk(0, 0)

@@ -26,11 +26,13 @@ const (
 	// NextKeyName has a key below which all selected rows, and no others, are in this batch or an earlier one.
 	NextKeyName = "next_key"
 	// StatusName marks the last batch. Unless it is 200, CodeName and DetailName are those of a problem document.
-	StatusName, CodeName, DetailName = "status", "code", "detail"
+	StatusName = "status"
+	CodeName   = "code"
+	DetailName = "detail"
 )
 
 const (
-	// messagePrefix has the continuation marker, and the lowest byte of a length that is a multiple of metadataAlignment.
+	// messagePrefix has the continuation marker, and the lowest byte of a length with metadataAlignment.
 	messagePrefix, metadataAlignment = "\xff\xff\xff\xff\x00", 256
 	// copyCount covers the columns, their spare capacity and the message.
 	copyCount = 4

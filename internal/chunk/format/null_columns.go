@@ -44,7 +44,7 @@ type schemaTyper struct {
 	sourceCount int
 }
 
-// addNode takes the reference's node for the same field, or the zero value. An addition of that subtree has isAdopted.
+// addNode takes the reference's node for the same field, or the zero value. isAdopted marks a node of the reference.
 func (t *schemaTyper) addNode(node, reference SchemaNode, column typedColumn, isAdopted bool) {
 	element := *node.SchemaElement
 	isNull := !isAdopted && len(node.Children) == 0 && node.GetAnnotation() == "NULL"
@@ -111,7 +111,8 @@ func TypeNullColumns(output io.Writer, file, reference *io.SectionReader) error 
 		_, err := io.Copy(output, io.NewSectionReader(file, 0, file.Size()))
 		return err
 	}
-	opened, err := parquetfile.OpenFile(file, file.Size(), parquetfile.SkipPageIndex(true), parquetfile.SkipBloomFilters(true))
+	opened, err := parquetfile.OpenFile(file, file.Size(),
+		parquetfile.SkipPageIndex(true), parquetfile.SkipBloomFilters(true))
 	if err != nil {
 		return err
 	}

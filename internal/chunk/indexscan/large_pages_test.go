@@ -1,6 +1,7 @@
 package indexscan
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/scan"
 )
 
 // A worker decompresses a page only as far as it expects its rows. Values of uneven sizes make that too short.
@@ -61,4 +64,34 @@ func TestIndexedFieldOfAVeryWideTableIsUsed(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, 1, strings.Count(answer, "\n"))
 	assert.Equal(t, []int64{1, 0}, []int64{chunk.rowsCount.Load(), chunk.pagesCount.Load()})
+}
+
+func TestTableWithAnUnreadableColumnGetsAnIndexOfTheOthers(t *testing.T) {
+	t.Parallel()
+	schema := parquet.NewSchema("logs", parquet.Group{
+		"address": parquet.String(), "delay": parquet.IntervalNode(), "key": parquet.Int(64),
+	})
+	var file strings.Builder
+	writer := parquet.NewGenericWriter[any](&file, schema)
+	_, err := writer.WriteRows([]parquet.Row{{
+		parquet.ValueOf("a").Level(0, 0, 0),
+		parquet.FixedLenByteArrayValue(make([]byte, 12)).Level(0, 0, 1),
+		parquet.Int64Value(7).Level(0, 0, 2),
+	}})
+	require.NoError(t, errors.Join(err, writer.Close()))
+	chunk := newChunk(t, file.String(), "address")
+	for isTyped, expected := range map[bool]string{false: `{"key":7}`, true: "\x01\x01\x07\x00"} {
+		current := parseCase(t, "address:a", "key")
+		current.isTyped = isTyped
+		answer, err := comparePaths(t, current, chunk)
+		require.NoError(t, err)
+		assert.Contains(t, answer, expected)
+	}
+	assert.Equal(t, []int64{2, 0}, []int64{chunk.rowsCount.Load(), chunk.pagesCount.Load()})
+	for _, fields := range []string{"", "key delay"} {
+		_, err := comparePaths(t, parseCase(t, "address:a", fields), chunk)
+		assert.ErrorIs(t, err, scan.ErrUnsupported)
+	}
+	_, err = packTable(t, file.String(), "delay")
+	assert.ErrorIs(t, err, scan.ErrUnsupported)
 }

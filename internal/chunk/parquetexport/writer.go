@@ -28,7 +28,7 @@ var timeUnits = map[arrow.TimeUnit]parquet.TimeUnit{
 
 // Writer is not safe for concurrent use.
 type Writer struct {
-	file   *parquet.Writer
+	file   *parquet.GenericWriter[any]
 	fields []*field
 	// These describe the current row group.
 	size, rowCount int64
@@ -69,7 +69,8 @@ func NewWriter(output io.Writer, schema *arrow.Schema) (*Writer, error) {
 	for index, leaf := range root.leaves {
 		leaf.columnIndex = index
 	}
-	file := parquet.NewWriter(output, parquet.NewSchema("schema", parquet.Required(root)), parquet.Compression(&parquet.Zstd))
+	fileSchema := parquet.NewSchema("schema", parquet.Required(root))
+	file := parquet.NewGenericWriter[any](output, fileSchema, parquet.Compression(&parquet.Zstd))
 	return &Writer{file: file, fields: root.children}, nil
 }
 

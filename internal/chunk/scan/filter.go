@@ -32,6 +32,9 @@ type Filter struct {
 	Fields []string
 	// AllowsUnknownFields accepts a field that no row of JSON Lines has, as in the rest of an aborted answer.
 	AllowsUnknownFields bool
+
+	// omitsUnreadableFields changes empty Fields, for the rows of an index.
+	omitsUnreadableFields bool
 }
 
 // Condition holds if a field equals one of the values, or is within the bounds.

@@ -58,6 +58,7 @@ func BuildIndex(
 		}
 		table.parquet.keyRange = span{math.MinInt64, math.MaxInt64}
 		header.RowGroupCount, header.Fields = int64(len(table.groups)), table.parquet.describeFields()
+		header.OmitsUnreadableFields = len(table.parquet.outputs) < len(table.parquet.root.children)
 	}
 	pieces, tasks := table.planBuild(fields)
 	if err := table.runPieces(tasks, processorCount); err != nil {
@@ -97,7 +98,7 @@ func truncateDescriptions(header *pb.IndexHeader) {
 			others = append(others, description)
 		}
 	}
-	ordered, size := append(indexed, others...), 0
+	ordered, size := slices.Concat(indexed, others), 0
 	for number, description := range ordered {
 		if size += proto.Size(description); size > maxHeaderFieldsSize || number == maxHeaderFieldCount {
 			header.Fields, header.OmitsFields = ordered[:number], true
@@ -182,6 +183,9 @@ func (g *groupScan) hashValues(fields []Condition, hashes []uint64) error {
 func (p *parquetFile) checkIndexedFields(fields []Condition) error {
 	for _, field := range fields {
 		converted, err := p.root.resolveCondition(&field)
+		if err == nil { // The rows lack a struct with an unreadable field.
+			_, err = p.root.findField(field.Path[0])
+		}
 		if err == nil && converted.column.valueType.parse == nil {
 			err = newError(ErrWrongType, "where does not compare the type %s", converted.column.valueType.name)
 		}
@@ -208,7 +212,7 @@ func (p *parquetFile) describeFields() (described []*pb.TableField) {
 			fields, described = append(fields, child), append(described, description)
 		}
 	}
-	addChildren(p.root, nil)
+	addChildren(&field{children: p.outputs}, nil)
 	for number := 0; number < len(fields); number++ {
 		addChildren(fields[number], described[number].Path)
 	}

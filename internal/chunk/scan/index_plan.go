@@ -98,6 +98,9 @@ func (r *IndexResolver) ResolveFilter(header *pb.IndexHeader, keys index.KeySpan
 	if header.RowCount == 0 {
 		return &IndexPlan{header: header}, nil
 	}
+	if header.OmitsUnreadableFields && len(r.Filter.Fields) == 0 {
+		return nil, newError(ErrNeedsPages, "the index lacks a field that cannot be read")
+	}
 	resolved, err := r.resolveTypes(header)
 	if err != nil {
 		return nil, err

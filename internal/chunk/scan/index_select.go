@@ -194,8 +194,8 @@ func (s *selector) selectInGroup(j *job, groupIndex int, piece *selectedPiece) e
 	if err != nil {
 		return err
 	}
-	for _, reader := range g.readers {
-		reader.locatePages(s.source.Footers)
+	for _, column := range g.listOutputColumns() {
+		g.readers[column.firstColumn].locatePages(s.source.Footers)
 	}
 	var runs []keyRun
 	var candidates, selected []span

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// A column is read in windows. Those of one row group have once to twice windowBudget bytes together, within these sizes.
+	// A column is read in windows. Those of one row group have once to twice windowBudget bytes together,
+	// within these sizes.
 	windowBudget, minWindowSize, maxWindowSize = 16 << 20, 64 << 10, 4 << 20
 )
 

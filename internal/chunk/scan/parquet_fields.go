@@ -120,6 +120,10 @@ func (f *field) addChild(child *field) {
 	f.children, f.defect = append(f.children, child), cmp.Or(f.defect, child.defect)
 }
 
+func (f *field) isReadableChild(child *field) bool {
+	return child.defect == nil && f.childrenByName[child.name] == child
+}
+
 // findField follows path through structs.
 func (f *field) findField(path ...string) (*field, error) {
 	for depth, name := range path {

@@ -148,7 +148,9 @@ func (p *parquetFile) resolveFilter(schema format.SchemaNode, filter Filter, key
 	names := filter.Fields
 	if len(names) == 0 {
 		for _, child := range root.children {
-			names = append(names, child.name)
+			if !filter.omitsUnreadableFields || root.isReadableChild(child) {
+				names = append(names, child.name)
+			}
 		}
 	}
 	for _, name := range names {

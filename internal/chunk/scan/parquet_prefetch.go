@@ -19,7 +19,7 @@ type prefetch struct {
 	err  error
 }
 
-// maxPrefetchCount windows of a column are read ahead. With one, a fast decoder still waits for half of each round trip.
+// maxPrefetchCount windows of a column are read ahead. With one, a fast decoder may still wait.
 const maxPrefetchCount = 2
 
 // startPrefetch adds one, if a selected row is expected after the bytes requested so far, and memory is free.

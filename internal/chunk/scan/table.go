@@ -62,7 +62,7 @@ func openLocalTable(ctx context.Context, resources Resources, source Source, key
 		if t.parquet = p; err != nil || !p.hasRows() {
 			return err
 		}
-		if err := p.resolveFilter(schema, Filter{}, keyField); err != nil {
+		if err := p.resolveFilter(schema, Filter{omitsUnreadableFields: true}, keyField); err != nil {
 			return err
 		}
 		t.groups, err = p.listGroups(j)

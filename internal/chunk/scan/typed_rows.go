@@ -8,14 +8,16 @@ import (
 
 // This file defines the output of a scan that keeps the types of Parquet.
 
-const (
-	// Typed rows are flushed at the end of a key from typedOutputSize bytes on, and anywhere from twice that.
-	typedOutputSize = 1 << 20
+// Typed rows are flushed at the end of a key from typedOutputSize bytes on, and anywhere from twice that.
+const typedOutputSize = 1 << 20
 
-	// A typed value starts with TagNull, or with TagValue and its content: the Type.Size bytes of a scalar in
-	// little-endian order, or its length in four such bytes and its bytes, or the children of a struct, or the
-	// elements of a list and TagListEnd. A row is a struct.
-	TagNull, TagValue, TagListEnd = 0, 1, 2
+// A typed value starts with TagNull, or with TagValue and its content: the Type.Size bytes of a scalar in
+// little-endian order, or its length in four such bytes and its bytes, or the children of a struct, or the
+// elements of a list and TagListEnd. A row is a struct.
+const (
+	TagNull = iota
+	TagValue
+	TagListEnd
 )
 
 // Kind is a family of types.

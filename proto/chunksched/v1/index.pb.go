@@ -160,9 +160,11 @@ type IndexHeader struct {
 	// In the order of their sections.
 	Indexes []*FieldIndex `protobuf:"bytes,10,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	// fields lists only some.
-	OmitsFields   bool `protobuf:"varint,11,opt,name=omits_fields,json=omitsFields,proto3" json:"omits_fields,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OmitsFields bool `protobuf:"varint,11,opt,name=omits_fields,json=omitsFields,proto3" json:"omits_fields,omitempty"`
+	// Parquet only: the rows and fields lack the top-level fields that no scan can read.
+	OmitsUnreadableFields bool `protobuf:"varint,12,opt,name=omits_unreadable_fields,json=omitsUnreadableFields,proto3" json:"omits_unreadable_fields,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *IndexHeader) Reset() {
@@ -268,6 +270,13 @@ func (x *IndexHeader) GetIndexes() []*FieldIndex {
 func (x *IndexHeader) GetOmitsFields() bool {
 	if x != nil {
 		return x.OmitsFields
+	}
+	return false
+}
+
+func (x *IndexHeader) GetOmitsUnreadableFields() bool {
+	if x != nil {
+		return x.OmitsUnreadableFields
 	}
 	return false
 }
@@ -1157,7 +1166,7 @@ const file_chunksched_v1_index_proto_rawDesc = "" +
 	"\x19chunksched/v1/index.proto\x12\rchunksched.v1\"<\n" +
 	"\fTableIndexes\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
-	"\x06fields\x18\x02 \x03(\tR\x06fields\"\x97\x03\n" +
+	"\x06fields\x18\x02 \x03(\tR\x06fields\"\xcf\x03\n" +
 	"\vIndexHeader\x12\x1d\n" +
 	"\n" +
 	"table_size\x18\x01 \x01(\x03R\ttableSize\x12%\n" +
@@ -1172,7 +1181,8 @@ const file_chunksched_v1_index_proto_rawDesc = "" +
 	"\x06fields\x18\t \x03(\v2\x19.chunksched.v1.TableFieldR\x06fields\x123\n" +
 	"\aindexes\x18\n" +
 	" \x03(\v2\x19.chunksched.v1.FieldIndexR\aindexes\x12!\n" +
-	"\fomits_fields\x18\v \x01(\bR\vomitsFields\"\xa6\x03\n" +
+	"\fomits_fields\x18\v \x01(\bR\vomitsFields\x126\n" +
+	"\x17omits_unreadable_fields\x18\f \x01(\bR\x15omitsUnreadableFields\"\xa6\x03\n" +
 	"\n" +
 	"TableField\x12\x12\n" +
 	"\x04path\x18\x01 \x03(\tR\x04path\x12-\n" +

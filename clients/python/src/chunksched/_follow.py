@@ -1,6 +1,7 @@
 """A followed stream, which resumes at its cursor after a failure."""
 
 from collections.abc import Generator, Iterator, Mapping
+from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
 
@@ -39,14 +40,21 @@ def follow_dataset(
     transport: Transport, dataset: str, parameters: Mapping[str, Any]
 ) -> Generator[Update, None, None]:
     body = {**parameters, "follow": True}
+    last_marker: Row | None = None
 
-    def read_updates(gateway: Gateway) -> Iterator[Update]:
+    def read_updates(gateway: Gateway) -> Iterator[Update | None]:
+        """Yield None for a keep-alive marker, which shows that the gateway works."""
+        nonlocal last_marker
         with transport.post_rows(gateway, dataset, body, JSON_HEADERS) as response:
             rollbacks: list[tuple[int, int]] = []
             for marker, buffer in read_markers(response):
                 if marker["status"] == ROLLBACK_STATUS:
                     rollbacks.append((marker["from"], marker["to"]))
-                elif marker["status"] == BATCH_END_STATUS:
+                elif marker["status"] != BATCH_END_STATUS:
+                    yield None
+                # Each response starts by repeating the position, which is no progress.
+                elif marker != last_marker or rollbacks or buffer.strip():
+                    last_marker = marker
                     body.update({"from": None, "cursor": marker["cursor"]})
                     transport.record_snapshot(marker["snapshot"])
                     yield Update(
@@ -60,4 +68,5 @@ def follow_dataset(
                     )
                     rollbacks = []
 
-    return transport.run_with_failover(read_updates)
+    with closing(transport.run_with_failover(read_updates)) as updates:
+        yield from filter(None, updates)
