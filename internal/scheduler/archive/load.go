@@ -14,7 +14,7 @@ import (
 
 const (
 	maxConcurrentReads = 128
-	// objectAttemptCount lets a load of 25,000 objects succeed although a third of all requests fail.
+	// objectAttemptCount lets a load of 32,000 objects succeed although a third of all requests fail.
 	// The delays between the attempts double from firstReadRetryDelay.
 	objectAttemptCount  = 12
 	firstReadRetryDelay = 5 * time.Millisecond

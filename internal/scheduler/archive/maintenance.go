@@ -17,8 +17,8 @@ const (
 	// Nor is one before the log costs a recovery this fraction of the checkpoint. The archive
 	// thus writes at most three times the log's bytes, unless the segments are below minSegmentCost.
 	checkpointCostDivisor = 2
-	// minSegmentCost bounds the requests of a recovery: 25,000 for a catalog of 5 million chunks.
-	minSegmentCost = 4 << 10
+	// minSegmentCost bounds the requests of a recovery: 32,000 for a catalog of 5 million chunks.
+	minSegmentCost = 3 << 10
 	// maxDeletesPerCall lets the other maintenance run during a long collection.
 	maxDeletesPerCall = 1000
 )
