@@ -26,6 +26,8 @@ import (
 // storeFault starts at one PUT of a change: that of its object, or of its segmentNumber-th segment.
 type storeFault struct {
 	segmentNumber int
+	// countsOnlyOverlaps skips the segments whose write does not overlap the listing of their predecessor.
+	countsOnlyOverlaps bool
 	// kind is "slow" (the write takes effect once isReplaced is closed), "down" (all requests
 	// fail for storeOutage), "ambiguous" (the write takes effect, and fails) or "refused" (the same, with a final error).
 	kind       string
@@ -53,7 +55,7 @@ func (s *faultyStore) setFault(fault *storeFault) {
 }
 
 // takeFault returns the fault that starts at request, or nil.
-func (s *faultyStore) takeFault(request *http.Request) (fault *storeFault, isDown bool) {
+func (s *faultyStore) takeFault(request *http.Request, body []byte) (fault *storeFault, isDown bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isObject := request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/events/")
@@ -61,7 +63,7 @@ func (s *faultyStore) takeFault(request *http.Request) (fault *storeFault, isDow
 		s.objectPaths[request.URL.Path], s.isArmed = true, true
 	}
 	if s.fault != nil && s.isArmed && (isObject || request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/log/")) {
-		if !isObject {
+		if !isObject && (!s.fault.countsOnlyOverlaps || isOverlappingSegment(body)) {
 			s.fault.segmentNumber--
 		}
 		if s.fault.segmentNumber == 0 {
@@ -74,8 +76,8 @@ func (s *faultyStore) takeFault(request *http.Request) (fault *storeFault, isDow
 }
 
 func (s *faultyStore) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	fault, isDown := s.takeFault(request)
 	body, _ := io.ReadAll(request.Body)
+	fault, isDown := s.takeFault(request, body)
 	request.Body = io.NopCloser(bytes.NewReader(body))
 	if fault != nil {
 		fault.stopLeader()
@@ -103,6 +105,8 @@ func (s *faultyStore) ServeHTTP(response http.ResponseWriter, request *http.Requ
 type schedulerLinks struct {
 	mutex  sync.Mutex
 	byName map[string][]*proxy.Proxy
+	// delay applies from the next setPartitioned on.
+	delay time.Duration
 }
 
 func (l *schedulerLinks) routeToScheduler(t *testing.T, from, to *localcluster.Node) (string, error) {
@@ -124,7 +128,7 @@ func (l *schedulerLinks) setPartitioned(name string, isPartitioned bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, link := range l.byName[name] {
-		link.SetConditions(proxy.Conditions{Partitioned: isPartitioned})
+		link.SetConditions(proxy.Conditions{Partitioned: isPartitioned, Delay: l.delay})
 	}
 }
 
@@ -185,6 +189,26 @@ func startFaultCluster(t *testing.T, extraSettings map[string]string) faultClust
 	return faultCluster{w, cluster, gateway, store, links}
 }
 
+func (f faultCluster) waitForOtherLeader(former *localcluster.Node) {
+	waitUntil(f.t, "another scheduler leads", func() bool {
+		output, _, err := f.tryCommand("status --json")
+		var status clusterStatus
+		return err == nil && json.Unmarshal([]byte(output), &status) == nil && status.Leader != "" && status.Leader != former.Name
+	})
+}
+
+func (f faultCluster) loseSchedulerDisks() {
+	schedulers := f.cluster.ListNodes(localcluster.RoleScheduler)
+	for _, scheduler := range schedulers {
+		scheduler.Kill()
+	}
+	for _, scheduler := range schedulers {
+		require.NoError(f.t, os.RemoveAll(scheduler.DataDirectory))
+		require.NoError(f.t, scheduler.Start())
+	}
+	f.waitForEpoch(1)
+}
+
 func runSmallPutFaults(t *testing.T, leaderFault, kind string) {
 	f := startFaultCluster(t, nil)
 	w, cluster, gateway, store, links := f.workspace, f.cluster, f.gateway, f.store, f.links
@@ -214,11 +238,7 @@ func runSmallPutFaults(t *testing.T, leaderFault, kind string) {
 		case err := <-result:
 			t.Fatalf("the put ended before write %d: %v", segmentNumber, err)
 		}
-		waitUntil(t, "another scheduler leads", func() bool {
-			output, _, err := w.tryCommand("status --json")
-			var status clusterStatus
-			return err == nil && json.Unmarshal([]byte(output), &status) == nil && status.Leader != "" && status.Leader != leader.Name
-		})
+		f.waitForOtherLeader(leader)
 		releaseWrite()
 		require.NoError(t, links.setLeaderFault(leaderFault, leader, false))
 		require.NoError(t, <-result)
@@ -227,15 +247,7 @@ func runSmallPutFaults(t *testing.T, leaderFault, kind string) {
 
 	w.waitUntilSchedulersRecover()
 	require.NoError(t, putRevision(""))
-	schedulers := cluster.ListNodes(localcluster.RoleScheduler)
-	for _, scheduler := range schedulers {
-		scheduler.Kill()
-	}
-	for _, scheduler := range schedulers {
-		require.NoError(t, os.RemoveAll(scheduler.DataDirectory))
-		require.NoError(t, scheduler.Start())
-	}
-	w.waitForEpoch(1)
+	f.loseSchedulerDisks()
 	waitForRevision(t, gateway, revision)
 	assert.Len(t, w.listChanges("events"), revision)
 	store.mutex.Lock()
