@@ -82,9 +82,6 @@ The founder loaded the recovered state, and only then sent it to a follower, whi
 
 ## What remains
 
-- **The submission and its assignment are still two commits**, which costs 0.095 s. The planner selects holders only for a version that is in the state.
-- **Cycles are not pipelined.** Under load, each of a change's three cycles waits for half of the previous one.
-- **A segment's LIST does not overlap the next PUT.** A fenced writer could then put two linked segments into a collected range, and a reader checks only one predecessor. It costs nothing on an idle cluster, and under load about 0.1 s before "archived".
 - The decision and the publication are two commits, until generations replace the committee.
-- If a call is interrupted after the leader's PUT and never retried, `origin gc` does not know its object.
+- [small-changes-under-load](small-changes-under-load.md) has the later work on the waits under load.
 - `--force` needs one earlier call, for its base. A correction of 64 KiB or more uses the separate upload, so that it can have a patch.
