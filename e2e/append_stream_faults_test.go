@@ -96,7 +96,8 @@ func runAppendStreamFaults(t *testing.T, leaderFault string) {
 		f.waitUntilSchedulersRecover()
 		leader := f.cluster.GetNode(f.getStatus().Leader)
 		fault := &storeFault{
-			segmentNumber: 3, countsOnlyOverlaps: true, kind: kind, isStarted: make(chan struct{}), isReplaced: make(chan struct{}),
+			segmentNumber: 3, countsOnlyOverlaps: true, kind: kind,
+			isStarted: make(chan struct{}), isReplaced: make(chan struct{}),
 			stopLeader: func() { assert.NoError(t, f.links.setLeaderFault(leaderFault, leader, true)) },
 		}
 		releaseWrite := sync.OnceFunc(func() { close(fault.isReplaced) })
@@ -111,7 +112,9 @@ func runAppendStreamFaults(t *testing.T, leaderFault string) {
 		releaseWrite()
 		require.NoError(t, f.links.setLeaderFault(leaderFault, leader, false))
 		count := len(stream.listAcknowledgedKeys())
-		waitUntil(t, "further appends are acknowledged", func() bool { return len(stream.listAcknowledgedKeys()) > count+20 })
+		waitUntil(t, "further appends are acknowledged", func() bool {
+			return len(stream.listAcknowledgedKeys()) > count+20
+		})
 	}
 
 	f.waitUntilSchedulersRecover()
@@ -124,7 +127,8 @@ func runAppendStreamFaults(t *testing.T, leaderFault string) {
 	}
 	recoveredSnapshot := f.getStatus().Snapshot
 	waitUntil(t, "every acknowledged or served row is served after the recovery", func() bool {
-		if status, _ := fetchText(t, fmt.Sprint(f.gateway.URL, "/v1/datasets?min_snapshot=", recoveredSnapshot)); status != http.StatusOK {
+		status, _ := fetchText(t, fmt.Sprint(f.gateway.URL, "/v1/datasets?min_snapshot=", recoveredSnapshot))
+		if status != http.StatusOK {
 			return false
 		}
 		served := fetchServedRows()

@@ -29,7 +29,8 @@ type storeFault struct {
 	// countsOnlyOverlaps skips the segments whose write does not overlap the listing of their predecessor.
 	countsOnlyOverlaps bool
 	// kind is "slow" (the write takes effect once isReplaced is closed), "down" (all requests
-	// fail for storeOutage), "ambiguous" (the write takes effect, and fails) or "refused" (the same, with a final error).
+	// fail for storeOutage), "ambiguous" (the write takes effect, and fails) or "refused"
+	// (the same, with a final error).
 	kind       string
 	stopLeader func()
 	isStarted  chan struct{}
@@ -193,7 +194,8 @@ func (f faultCluster) waitForOtherLeader(former *localcluster.Node) {
 	waitUntil(f.t, "another scheduler leads", func() bool {
 		output, _, err := f.tryCommand("status --json")
 		var status clusterStatus
-		return err == nil && json.Unmarshal([]byte(output), &status) == nil && status.Leader != "" && status.Leader != former.Name
+		return err == nil && json.Unmarshal([]byte(output), &status) == nil &&
+			status.Leader != "" && status.Leader != former.Name
 	})
 }
 

@@ -94,7 +94,9 @@ func TestSubmissionWithContentIsStoredOnlyIfEveryGuardHolds(t *testing.T) {
 	// The visible bytes need a new version only once their object is damaged.
 	chunks := w.runCommand("chunk list events --json")
 	resubmit := func() {
-		status, body = submit(admin, func(request *pb.SubmitChangeRequest) { request.Change.BasedOn = new(w.getStatus().Snapshot) })
+		status, body = submit(admin, func(request *pb.SubmitChangeRequest) {
+			request.Change.BasedOn = new(w.getStatus().Snapshot)
+		})
 		require.Equal(t, http.StatusOK, status, body)
 	}
 	resubmit()

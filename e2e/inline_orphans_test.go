@@ -22,7 +22,9 @@ var shortRetentionSettings = map[string]string{"grace_window": "3s", "max_query_
 // stopLeader during the object's PUT, which takes effect and fails. It returns the object's name.
 func (f faultCluster) abandonSubmission(stopLeader func(*localcluster.Node)) (name string) {
 	leader := f.cluster.GetNode(f.getStatus().Leader)
-	f.store.setFault(&storeFault{kind: "refused", stopLeader: func() { stopLeader(leader) }, isStarted: make(chan struct{})})
+	f.store.setFault(&storeFault{
+		kind: "refused", stopLeader: func() { stopLeader(leader) }, isStarted: make(chan struct{}),
+	})
 	credentials, err := f.cluster.Authority().Issue(pki.Identity{Role: pki.RoleAdmin, Name: "admin"})
 	require.NoError(f.t, err)
 	follower := f.cluster.ListNodes(localcluster.RoleScheduler)[0]

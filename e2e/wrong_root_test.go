@@ -40,7 +40,9 @@ func TestWrongRootOfAChunkInPartsChangesNoAnswer(t *testing.T) {
 				return listed
 			}
 			c.runCommand("%s", c.prepareCommand(other))
-			waitUntil(t, "the other chunk has a whole copy", func() bool { return fetchListing("other").Chunks[0].Parts == nil })
+			waitUntil(t, "the other chunk has a whole copy", func() bool {
+				return fetchListing("other").Chunks[0].Parts == nil
+			})
 			require.Equal(t, other.content, fetchAnswer(fetchListing("other").Chunks[0].URL))
 			require.Equal(t, other.content, fetchAnswer(c.gateway.URL+"/v1/datasets/other/rows"))
 

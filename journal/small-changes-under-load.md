@@ -32,7 +32,7 @@ The planner assumed that its previous step was applied.
 
 A task, a change and a download record the step that last touched them, and no step plans on them until that is applied. Confirmations are exempt, or a decision would wait for the first holder's. A pipelined cycle is fenced by any other command that has taken a number since its base. The state still checks each operation.
 
-The price is up to 50 commits a second instead of 11, each with a delta for every gateway. That is not measured with 300 gateways.
+The price is up to 50 commits a second instead of 11, each with a delta for every gateway. In one pair of runs of `bench-control` with 300 gateways and 200 appends a second, at a load of 270, the leader committed 26 cycles a second instead of 11, with 0.50 cores instead of 0.43. The cost to real gateways is not measured.
 
 The same commit stopped asking the committee to confirm each submission, which had cost up to 63 reports for each append.
 

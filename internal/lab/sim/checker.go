@@ -98,13 +98,13 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 	}
 	previous := c.newest
 	cycle := entry.command.GetCycle()
-	if cycle == nil || entry.term != c.pipelineTerm {
+	if entry.term != c.pipelineTerm {
 		c.pipelineTerm, c.pipelineBase = entry.term, previous.Number()
 	}
+	followsOwnCycles := cycle.GetIsPipelined() && c.pipelineBase <= cycle.Base && cycle.Base < previous.Number()
 	if cycle == nil {
 		c.pipelineBase = delta.Number
-	} else if isPipelined := cycle.IsPipelined && c.pipelineBase <= cycle.Base && cycle.Base < previous.Number(); cycle.Term != entry.term ||
-		cycle.Base != previous.Number() && !isPipelined {
+	} else if cycle.Term != entry.term || cycle.Base != previous.Number() && !followsOwnCycles {
 		c.addViolation("P4", "a cycle of term %d on number %d was published in term %d on number %d", cycle.Term, cycle.Base, entry.term, previous.Number())
 	}
 	if delta.Base != previous.Number() || !isNextNumber(delta.Base, delta.Number) {

@@ -173,7 +173,8 @@ func (l *appendLoad) runStep(ctx context.Context, rate int64) error {
 // saveProfile lasts as long as a step.
 func (l *appendLoad) saveProfile() error {
 	address := l.inventory.Schedulers[0].GetMetricsAddress()
-	response, err := gatewayClient.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", address, l.duration.Seconds()))
+	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", address, l.duration.Seconds())
+	response, err := gatewayClient.Get(url)
 	if err != nil {
 		return err
 	}

@@ -135,7 +135,8 @@ func TestOverlappingWritesToCollectedSlotsDoNotCount(t *testing.T) {
 		stream := &recordStream{records: records, committedCount: 2, confirmedCount: 1}
 		require.ErrorIs(t, fenced.Append(t.Context(), stream.buildState()), archive.ErrFenced)
 		assert.Equal(t, 1, stream.confirmedCount)
-		assert.Equal(t, []string{getSegmentKey(2), getSegmentKey(3), getSegmentKey(9), getSegmentKey(10)}, f.listKeys("log"))
+		expectedKeys := []string{getSegmentKey(2), getSegmentKey(3), getSegmentKey(9), getSegmentKey(10)}
+		assert.Equal(t, expectedKeys, f.listKeys("log"))
 		if isFloorDamaged {
 			// Only the two segments of the fenced writer remain visible.
 			store.objects[f.listKeys("floors")[0]] = []byte("damaged")
@@ -172,7 +173,8 @@ func TestOverlappingHeadNeedsNoCollectedSegment(t *testing.T) {
 	f, _ := newMemoryFixture(t, issueScheduler(t))
 	records := generateRecords(5)
 	writer := f.writeRecords(records[:3])
-	require.NoError(t, writer.AddCheckpoint(t.Context(), func() archive.CheckpointSource { return listSource(records[:3]) }))
+	openSource := func() archive.CheckpointSource { return listSource(records[:3]) }
+	require.NoError(t, writer.AddCheckpoint(t.Context(), openSource))
 	stream := &recordStream{records: records, committedCount: 4, confirmedCount: 3}
 	require.NoError(t, writer.Append(t.Context(), stream.buildState()))
 	require.NoError(t, writer.Collect(t.Context(), 5))

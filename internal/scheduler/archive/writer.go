@@ -173,7 +173,9 @@ func (w *Writer) confirmSegment(ctx context.Context, stored *encodedSegment, sta
 	newest, err := w.checkLogEnd(ctx, w.head.Load(), stored.head.Number, waitForNext)
 	if err == nil {
 		w.head.Store(stored.head.copyWithFloor(newest))
-		maps.DeleteFunc(w.unfinished, func(number uint64, _ *encodedSegment) bool { return number <= stored.head.Number })
+		maps.DeleteFunc(w.unfinished, func(number uint64, _ *encodedSegment) bool {
+			return number <= stored.head.Number
+		})
 	}
 	if next == nil {
 		return nil, err
@@ -184,7 +186,7 @@ func (w *Writer) confirmSegment(ctx context.Context, stored *encodedSegment, sta
 	return next, cmp.Or(err, waitForNext())
 }
 
-// buildOverlappingSegment returns nil for a segment that cannot be built, whose error the caller then gets without overlap.
+// buildOverlappingSegment returns nil for a segment that cannot be built. appendRecords then gets its error.
 func (w *Writer) buildOverlappingSegment(stored *Head, state *State) *encodedSegment {
 	if state.Extend == nil || w.ignoresCondition.Load() {
 		return nil

@@ -92,7 +92,9 @@ func (a *Archiver) WriteArchive(request *schedulercore.ArchiveRequest) {
 	})
 }
 
-func (s *archiveCall) executeRequest(ctx context.Context, request *schedulercore.ArchiveRequest) schedulercore.ArchiveResult {
+func (s *archiveCall) executeRequest(
+	ctx context.Context, request *schedulercore.ArchiveRequest,
+) schedulercore.ArchiveResult {
 	if request.IsPoll {
 		err := s.writer.ConfirmHead(ctx, s.process.GetSchedulerAddresses())
 		if errors.Is(err, archive.ErrConflict) {

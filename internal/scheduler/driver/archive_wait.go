@@ -64,7 +64,8 @@ type archiveState struct {
 
 func (d *Driver) getArchiveState() archiveState {
 	return archiveState{
-		d.core.GetArchivedSequence(), d.core.GetArchiveFailure() != nil, d.core.CheckArchiveIsCurrent() != nil, d.leadership,
+		sequence: d.core.GetArchivedSequence(), isFailing: d.core.GetArchiveFailure() != nil,
+		isRefused: d.core.CheckArchiveIsCurrent() != nil, leadership: d.leadership,
 	}
 }
 

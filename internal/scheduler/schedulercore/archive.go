@@ -14,7 +14,8 @@ import (
 )
 
 // This file decides when the leader writes to the archive. One write is in flight at a time,
-// and the next, which may overlap its confirmation, has every record that was committed meanwhile. An idle leader polls the head.
+// and the next, which may overlap its confirmation, has every record that was committed meanwhile.
+// An idle leader polls the head.
 
 const (
 	// Above either limit, the API accepts no further effects.
@@ -184,8 +185,8 @@ func (l *leader) sendDueArchiveRequest(now time.Duration) {
 	l.core.output.WriteArchive(progress.request)
 }
 
-// ExtendArchiveRequest takes a write whose records are stored and not yet confirmed. It returns the next write if that is
-// due, or nil. The driver finishes that one second, and only if the first succeeds.
+// ExtendArchiveRequest takes a write whose records are stored and not yet confirmed. It returns the next write
+// if that is due, or nil. The driver finishes that one second, and only if the first succeeds.
 func (c *Core) ExtendArchiveRequest(request *ArchiveRequest, now time.Duration) *ArchiveRequest {
 	l := c.leader
 	if l == nil || l.archive.request != request || l.archive.extension != nil || now < l.archive.writeAt ||
@@ -197,7 +198,8 @@ func (c *Core) ExtendArchiveRequest(request *ArchiveRequest, now time.Duration) 
 		return nil
 	}
 	progress, extension := &l.archive, new(*request)
-	extension.IsFirst, extension.ArchivedSequence, extension.Records = false, c.GetArchivedSequence(), l.listUnarchivedRecords()
+	extension.IsFirst = false
+	extension.ArchivedSequence, extension.Records = c.GetArchivedSequence(), l.listUnarchivedRecords()
 	progress.extension, progress.extendedAt = extension, now
 	progress.writeAt, progress.pollAt = timeline.Never, now+l.settings.HeartbeatInterval
 	return extension

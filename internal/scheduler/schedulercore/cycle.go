@@ -65,7 +65,9 @@ func (l *leader) proposeCycle(step *planner.Step) {
 		IsPipelined: len(l.pipeline.cycles) > 0,
 	}
 	l.addCycleInFlight(step)
-	l.core.output.Propose(&pb.Command{ArchivedSequence: step.ArchivedSequence, Command: &pb.Command_Cycle{Cycle: cycle}})
+	l.core.output.Propose(&pb.Command{
+		ArchivedSequence: step.ArchivedSequence, Command: &pb.Command_Cycle{Cycle: cycle},
+	})
 }
 
 // newStep returns the inputs that full and partial steps share.
@@ -167,6 +169,7 @@ func (l *leader) hasCompleteFloor(version placement.Version) bool {
 			return replica.State() == placement.Confirmed
 		}
 		tracker := l.workers.byName[replica.Worker().Name()]
-		return slices.Contains(tracker.report.GetComplete(), version.ID()) || l.pipeline.isConfirming(tracker.worker, version.ID())
+		return slices.Contains(tracker.report.GetComplete(), version.ID()) ||
+			l.pipeline.isConfirming(tracker.worker, version.ID())
 	}) >= version.Floor()
 }

@@ -99,7 +99,8 @@ func TestExtraCyclesHaveABoundedRate(t *testing.T) {
 		h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 		h.runFor(50 * time.Millisecond)
 	}
-	assert.InDelta(t, 120, h.cycleCount-h.partialCycleCount, 5, "10 s have 10 periodic cycles, 100 extra ones and a burst of 10")
+	assert.InDelta(t, 120, h.cycleCount-h.partialCycleCount, 5,
+		"10 s have 10 periodic cycles, 100 extra ones and a burst of 10")
 }
 
 func TestLoweredHeartbeatIntervalAppliesToEachWorkerThatHasIt(t *testing.T) {

@@ -31,7 +31,7 @@ type StoreFunc func(ctx context.Context, request *pb.ChangeRequest, token string
 // SubmitWithObject is SubmitChanges for one request, which it modifies. The addition has its SHA-256, and no URL.
 func (s *Submitter) SubmitWithObject(ctx context.Context, message Request, request *pb.ChangeRequest, store StoreFunc) ([]Answer, error) {
 	var registration *pb.CatalogEffect
-	answers, err := s.submitChanges(ctx, message, []*pb.ChangeRequest{request}, func(ctx context.Context, checked *submission) error {
+	prepare := func(ctx context.Context, checked *submission) error {
 		checked.hasObject = true
 		// A call for another cluster commits nothing, so its object would have no registration.
 		if _, err := driver.ReadLocal(s.driver, func(view driver.View) (any, error) {
@@ -43,11 +43,13 @@ func (s *Submitter) SubmitWithObject(ctx context.Context, message Request, reque
 		return store(ctx, request, token, func() {
 			chunk := request.GetAdd()[0]
 			registration = &pb.CatalogEffect{Effect: &pb.CatalogEffect_AddUpload{AddUpload: &pb.AddUpload{
-				ContentUrl: strings.TrimSuffix(chunk.GetUrl(), "."+token), Token: token, Size: chunk.GetSize(), IsStored: true,
+				ContentUrl: strings.TrimSuffix(chunk.GetUrl(), "."+token), Token: token,
+				Size: chunk.GetSize(), IsStored: true,
 			}}}
 			checked.registration = registration
 		})
-	})
+	}
+	answers, err := s.submitChanges(ctx, message, []*pb.ChangeRequest{request}, prepare)
 	if err != nil && registration != nil {
 		caller := apicall.GetCaller(ctx)
 		s.process.Go(func() { s.registerAbandonedObject(caller, registration) })

@@ -101,9 +101,10 @@ type IndexEntry struct {
 // New tracks the workers of the committed state.
 func New(context *planning.Context, events Listener) *Fleet {
 	f := &Fleet{
-		Context: context, listener: events, adopting: map[adoptionKey]uint64{}, commonOverruns: map[time.Duration]float64{},
-		originStalls: originStalls{hostDeadlines: map[string]time.Duration{}, hostSuccesses: map[string]time.Duration{}},
-		Nodes:        map[placement.Worker]*Node{}, Overdue: map[placement.Worker]bool{}, Model: CostModel{fillStep: 1, CycleSeconds: 1},
+		Context: context, listener: events, adopting: map[adoptionKey]uint64{},
+		commonOverruns: map[time.Duration]float64{},
+		originStalls:   originStalls{hostDeadlines: map[string]time.Duration{}, hostSuccesses: map[string]time.Duration{}},
+		Nodes:          map[placement.Worker]*Node{}, Overdue: map[placement.Worker]bool{}, Model: CostModel{fillStep: 1, CycleSeconds: 1},
 		Members: newNodeIndex(), Usable: newNodeIndex(), Available: newNodeIndex(), Sites: newSiteTable(), Operators: newOperatorTable(),
 		Providers:  providerTable{memberCounts: map[string]int{}},
 		BlockSizes: blockSizes{memberCounts: map[uint32]int64{}, Typical: &pb.WorkerSpec{}},

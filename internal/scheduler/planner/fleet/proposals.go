@@ -5,7 +5,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// The state shows a step's operations only after their commit. These methods count them at once, until that step is applied.
+// The state shows a step's operations only after their commit. These methods count them until then.
 
 // AssignDownload counts the space and the budget of an accepted offer. The source is nil unless a peer uploads.
 func (f *Fleet) AssignDownload(version placement.Version, reason pb.Reason, accepted *Offer, source *Node) {

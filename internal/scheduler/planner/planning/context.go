@@ -46,7 +46,7 @@ func (c *Context) ExplainMissingValidation(version placement.Version) string {
 	return c.Step.ExplainMissingValidation(version)
 }
 
-// SelectUnapplied returns the entries of stepNumbers whose step is unapplied. A map never shrinks, so it makes a new one.
+// SelectUnapplied returns the entries of stepNumbers whose step is unapplied. A map never shrinks, so it copies.
 func SelectUnapplied[K comparable](c *Context, stepNumbers map[K]uint64) map[K]uint64 {
 	selected := map[K]uint64{}
 	for key, stepNumber := range stepNumbers {
