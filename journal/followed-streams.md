@@ -46,7 +46,32 @@ blocks. A stream never ends regularly, so gzip needs no trailer. Go's inflater h
 
 ## Figures
 
-FIGURES
+The machine had 32 cores and other work, so times are upper bounds, and each row is one run.
+
+`testbed followers`: 10,000 followers with 100 filters, 4 blocks a second, one gateway of four processors. Every row is compared. The followers and the
+router of all packets share one process, and one run had 100,000 retransmissions, so the spread includes the test bed's own queue.
+
+| blocks | load | first to last follower: p50, p99 | reads, scans for each block | processors | peak memory |
+| --- | --- | --- | --- | --- | --- |
+| 60 of 250 kB | 52 | 48, 130 ms | 1.00, 100 | 0.82 | 436 MB |
+| 120 of 250 kB | 84 | 73, 184 ms | 1.00, 100 | 0.86 | 484 MB |
+| 120 of 250 kB, and 500 stalled followers | 108 | 98, 839 ms | 1.00, 100 | 0.86 | 487 MB |
+| 120 of 1 MB | 94 | 117, 1,655 ms | 1.00, 94 | 1.16 | 724 MB |
+| 160 of 1 MB, and 500 stalled followers | 89 | 125, 1,324 ms | 1.00, 94 | 1.14 | 894 MB |
+
+A backfill of 306 MB on loopback took 0.6 and 1.5 s in one scan, against 0.5 to 1.1 s for an ordinary query.
+
+`testbed head`: 50 writers, 200 calls a second, blocks of 10 kB, and two reorganizations of 200 blocks a second. Times run from the moment at which
+a call was due until a follower in Asia has its rows.
+
+| load | append: p50, p99 | reorganization: p50, p99 |
+| --- | --- | --- |
+| 120 to 170 | 1.10, 3.53 s | 3.71, 4.94 s |
+| 170 to 260 | 2.28, 6.59 s | 6.68, 7.95 s |
+
+Both targets, 1.3 and 2 s at p99, are missed at these loads. In the first row, an append's own timeline had its release at 1.01 s at the median, so the stream adds
+little. A reorganization of 2 MB is too large to travel with its call. In the second row its timeline started about 3 s late, after the upload, and its download
+took 2.0 s against an append's 0.4 s. The writer's later appends wait for it, which sets their p99.
 
 ## What remains
 
