@@ -66,7 +66,10 @@ func TestRollingUpgradeFromTheLastReleaseFailsNoQueryAndRepairsNothing(t *testin
 	c.waitForNodeLog("gateway-1", "upgrade it before its lease ends")
 	c.replaceGateways(load, c.dev)
 	assert.Equal(t, expectedBytes, sumDownloads())
+	assert.ElementsMatch(t, expectedHolders, c.listAllReplicas())
 
+	// The corrected chunk has most of the bytes, so a change of its holders starts balance moves of "events".
+	c.runCommand("pause rebalance")
 	c.publishCorrection(c.release)
 	c.publishCorrection(c.workspace)
 	c.runCommand("dataset set pending --replicas 3")
