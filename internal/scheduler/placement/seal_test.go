@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -84,6 +85,13 @@ func TestTwoRecoveriesFromOneArchiveIssueDifferentNumbers(t *testing.T) {
 			requireNumberIsLost(t, lost, buildHistory(t, commandVersion, append(prefix, recoverAt(time.Minute+time.Second))...))
 		}
 	})
+}
+
+// The second recovery has the archive and the clock that the first has had.
+func TestTwoRecoveriesOnASetBackClockIssueDifferentNumbers(t *testing.T) {
+	testenv.ExpectFailure(t, "the number of the lost history is issued again")
+	lost := buildHistory(t, catalog.MaxCommandVersion, recoverAt(time.Hour), endRecovery, acknowledgeChange)
+	requireNumberIsLost(t, lost, buildHistory(t, catalog.MaxCommandVersion, recoverAt(time.Hour)))
 }
 
 func TestSecondFillExceedsARecoveryThatFollowedTheFirst(t *testing.T) {
