@@ -46,7 +46,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [witness-committee](witness-committee.md): a committee of workers confirms a leader while the archive is down.
 - [inventories](inventories.md): a recovery looks up inventories in batches, which records 45 million replicas in two minutes.
 - [generations](generations.md): the rules of generations and positions, their model, and why a publication needs its own commit.
-- [generations-plan](generations-plan.md): the formats and three work packages that put those rules into the product.
+- [snapshot-numbers](snapshot-numbers.md): generations in the product, what sparse numbers broke, and the cost of publishing in order.
 - [cluster-identity](cluster-identity.md): a cluster is its CA and its copy ID.
 
 ## Scheduler state and upgrades

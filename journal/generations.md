@@ -1,6 +1,6 @@
 # Generations and positions
 
-Package `internal/protocol/generation` has the rules, and `archivemodel` executes them. **The product does not use that package yet.** [The plan](generations-plan.md) wires them in.
+Package `internal/protocol/generation` has the rules, and `archivemodel` executes them. [snapshot-numbers.md](snapshot-numbers.md) says how the product uses them.
 
 ## Problem
 

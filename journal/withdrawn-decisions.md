@@ -27,6 +27,8 @@ A publication cannot precede the withdrawal in the log, since the change would h
 
 There is no timeout before the withdrawal. It costs two more writes to the archive, of which the first overlaps the replacement's download. A holder must fail within the one write between decision and publication, so that is rare outside an outage of the archive.
 
+With [generations](snapshot-numbers.md), a withdrawal also waits for the committee's reports, and a silent holder can cause one.
+
 ## What remains
 
 If the archive stores a decision and then becomes unavailable, all holders lose their copies, and the schedulers lose their disks, the recovery publishes the change, and repairs it from the origin. It cannot tell that history from one that served the change.

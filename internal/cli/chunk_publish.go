@@ -43,7 +43,7 @@ A record that equals the visible chunk is left alone. Any other is in conflict i
 were decided after --based-on, or have another pending change. The exit status is then 3,
 unless --skip-conflicts is given.`,
 		Example: `  chunksched chunk import blocks backfill.csv --priority bulk
-  chunksched chunk import blocks repartition.jsonl --atomic --replace 0:8000 --based-on 14 --wait`,
+  chunksched chunk import blocks repartition.jsonl --atomic --replace 0:8000 --based-on 14680064 --wait`,
 		Args: requireArguments("DATASET", "MANIFEST"),
 	}
 	var flags submitFlags
@@ -171,7 +171,7 @@ objects stay in the origin.
 
 It needs --based-on, --after, --expect or --force. If it would remove a chunk that was decided after
 that base, the exit status is 3. An empty range is a success.`,
-		Example: "  chunksched chunk delete blocks --range 0:1000 --based-on 14 --wait",
+		Example: "  chunksched chunk delete blocks --range 0:1000 --based-on 14680064 --wait",
 		Args:    requireArguments("DATASET"),
 	}
 	var flags submitFlags

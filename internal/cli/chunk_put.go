@@ -57,8 +57,8 @@ all together have lost.
 
 Pipes, decompressed files and patches use $TMPDIR.`,
 		Example: `  chunksched chunk put blocks part-7.jsonl --range 7000:8000 --wait
-  chunksched chunk put blocks fixed.jsonl --range 7000:8000 --based-on 10 --base part-7.jsonl --wait
-  chunksched chunk put blocks merged.jsonl --range 0:8000 --replace 0:8000 --based-on 14
+  chunksched chunk put blocks fixed.jsonl --range 7000:8000 --based-on 10485760 --base part-7.jsonl --wait
+  chunksched chunk put blocks merged.jsonl --range 0:8000 --replace 0:8000 --based-on 14680064
   chunksched chunk put blocks fork.jsonl --range 9001:9004 --writer node-1 --sequence 7 --reorganize --finalized-key 8900`,
 		Args: requireArguments("DATASET", "FILE"),
 	}

@@ -10,8 +10,8 @@ func newSnapshotCommand() *cobra.Command {
 with that --min-snapshot, and publishes with that --based-on. A retry of the last step
 must use the stored number: a new one has the effect of --force.`,
 		Example: `  chunksched snapshot
-  chunksched query blocks --from 0 --to 1000 --min-snapshot 14 > rows.jsonl
-  chunksched chunk put blocks fixed.jsonl --range 0:1000 --based-on 14`,
+  chunksched query blocks --from 0 --to 1000 --min-snapshot 14680064 > rows.jsonl
+  chunksched chunk put blocks fixed.jsonl --range 0:1000 --based-on 14680064`,
 		Args: requireArguments(),
 	}), func(call invocation) error {
 		number, err := call.client.GetSnapshot(call.Context())

@@ -8,6 +8,6 @@
 
 **Fix.** That rule is in `Apply`. The leader ends a migration that a cycle has started only for workers that the archived roster already names. Registering them as not adopting was rejected, because the objects of their copies would go unchecked.
 
-**Limit.** If the leader stops between those two commits, `migration finish` must be repeated. One commit needs a new command version, and the next leader cannot tell that migration from one that is meant. `TestRecoveryStartsNoFinishedMigrationIfItsLeaderStops` is expected to fail.
+**Second fix.** If the leader stopped between those two commits, the migration stayed. From command version 6 on, the registration of such a worker starts none, and the second commit is gone (`TestRecoveryStartsNoFinishedMigrationIfItsLeaderStops`).
 
 **Test.** `TestRecoveryStartsNoFinishedMigration`.

@@ -2393,7 +2393,7 @@ type Change struct {
 	// It added and removed nothing, so it was visible at once.
 	Unchanged bool `protobuf:"varint,100,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// It is pending, and cannot fail or be cancelled while this is set. It becomes visible once the archive
-	// has that decision, unless it loses a floor first, which clears this.
+	// has that decision, unless it loses a floor or a holder falls silent first, which clears this.
 	Decided bool `protobuf:"varint,101,opt,name=decided,proto3" json:"decided,omitempty"`
 	// Who cancelled it.
 	CancelledBy string `protobuf:"bytes,102,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
