@@ -105,6 +105,14 @@ func TestLargeContentIsSplitAndVerified(t *testing.T) {
 	assert.ErrorIs(t, err, archive.ErrDamaged)
 }
 
+func TestFullSegmentCompletesItsGeneration(t *testing.T) {
+	f, large := newDirectoryFixture(t), strings.Repeat("x", 9<<20)
+	records := recordList{"first", large, "+1", "+2"}
+	require.NoError(t, f.writeRecords(records[:1]).Append(t.Context(), newState(records, 1)))
+	assert.Len(t, f.listKeys("log"), 2)
+	assert.True(t, assert.ObjectsAreEqual(records, f.loadRecords()))
+}
+
 func TestRecordsShareOneWriteUntilACheckpointIsDue(t *testing.T) {
 	f, records := newDirectoryFixture(t), generateRecords(200_001)
 	var requestCount atomic.Int64

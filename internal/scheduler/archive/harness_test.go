@@ -27,6 +27,8 @@ func (r recordList) Len() int                               { return len(r) }
 func (r recordList) Encode(index int) ([]byte, error)       { return []byte(r[index]), nil }
 func (r recordList) IsEqual(index int, encoded []byte) bool { return r[index] == string(encoded) }
 
+func (r recordList) ContinuesGeneration(index int) bool { return strings.HasPrefix(r[index], "+") }
+
 type listSource recordList
 
 func (s listSource) Sequence() uint64 { return uint64(len(s)) }

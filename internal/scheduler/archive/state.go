@@ -12,6 +12,8 @@ type Records interface {
 	Encode(index int) ([]byte, error)
 	// IsEqual compares a record with its encoding by any release.
 	IsEqual(index int, encoded []byte) bool
+	// ContinuesGeneration reports whether a record has the generation of its predecessor.
+	ContinuesGeneration(index int) bool
 }
 
 // State is a leader's committed catalog.

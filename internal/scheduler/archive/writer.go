@@ -18,6 +18,8 @@ import (
 const (
 	// fullSegmentBytes is the size above which no further record is added to a segment.
 	fullSegmentBytes = 8 << 20
+	// generationBytes more may complete a generation. That exceeds the records of one log entry.
+	generationBytes = fullSegmentBytes / 2
 	// maxRecordBytes leaves room in an object for a full segment before the record.
 	maxRecordBytes = origin.MaxArchiveObjectBytes - 2*fullSegmentBytes
 	// maxConflictCount bounds the attempts of one call. A former leader has few records left to write.
@@ -211,8 +213,13 @@ func (w *Writer) buildSegment(head *Head, state State, overlapsHead bool) (*enco
 	segment := head.newSuccessor()
 	segment.Schedulers, segment.OverlapsPredecessor = state.Schedulers, overlapsHead
 	size := 0
-	for ; segment.LastSequence < state.getLastSequence() && size < fullSegmentBytes; segment.LastSequence++ {
-		record, err := state.Records.Encode(int(segment.LastSequence - state.ArchivedSequence))
+	for ; segment.LastSequence < state.getLastSequence(); segment.LastSequence++ {
+		index := int(segment.LastSequence - state.ArchivedSequence)
+		// An archive that is rolled back to within a generation would give its number to other contents.
+		if size >= fullSegmentBytes && (size >= fullSegmentBytes+generationBytes || !state.Records.ContinuesGeneration(index)) {
+			break
+		}
+		record, err := state.Records.Encode(index)
 		if err != nil {
 			return nil, err
 		} else if len(record) > maxRecordBytes {

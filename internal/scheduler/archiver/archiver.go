@@ -228,6 +228,11 @@ func (r Records) Len() int { return len(r) }
 // Encode implements archive.Records.
 func (r Records) Encode(index int) ([]byte, error) { return proto.Marshal(r[index]) }
 
+// ContinuesGeneration implements archive.Records.
+func (r Records) ContinuesGeneration(index int) bool {
+	return index > 0 && r[index].GetGeneration() != 0 && r[index].GetGeneration() == r[index-1].GetGeneration()
+}
+
 // IsEqual implements archive.Records.
 func (r Records) IsEqual(index int, encoded []byte) bool {
 	record := &pb.CatalogRecord{}
