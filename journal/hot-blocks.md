@@ -16,6 +16,8 @@ One site of 100 gateways and eight workers, as processes. Links have 20 Mbit/s a
 | 4 MiB of an old chunk | not run; 96 while owners ignored it | 39 s | 5.5 | 3.4 s |
 | cold lookups of 4 KiB | | 48.3 ms | | 47.5 to 48.4 ms |
 
+In the flash crowd with 32 gateways, every query succeeds either way, and the median of its first 10 s falls from 2.6 s, in an earlier run, to 7 ms.
+
 Extra replicas never started. They need a report and a copy, at least 4 s, and they divide the copies without reducing them. They remain for demand that no cache absorbs. Owners are the default.
 
 ## Design
