@@ -5,9 +5,13 @@ import os
 import random
 import signal
 import socket
+import threading
+import time
 import unittest
+from contextlib import suppress
 from datetime import date, datetime, timezone
 from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from uuid import UUID
 
@@ -114,6 +118,37 @@ class LargeAnswerTest(unittest.TestCase):
         self.assertTrue(
             actual.equals(self.expected.filter(pc.field("address") == "a5"))
         )
+
+
+class SlowScanHandler(BaseHTTPRequestHandler):
+    """A healthy gateway whose answer starts after one second."""
+
+    def do_GET(self) -> None:
+        self.send_response(200)
+        self.end_headers()
+
+    def do_POST(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"]))
+        time.sleep(1)
+        with suppress(OSError):
+            self.send_response(200)
+            self.send_header("Chunksched-Snapshot", "1")
+            self.end_headers()
+            self.wfile.write(b'{"key":1}\n\x1e{"status":200,"next_key":2}')
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+class SlowScanTest(unittest.TestCase):
+    def test_healthy_gateway_gets_time_for_its_first_row(self) -> None:
+        with ThreadingHTTPServer(("127.0.0.1", 0), SlowScanHandler) as server:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            with Client(
+                f"http://127.0.0.1:{server.server_port}", timeout=0.5
+            ) as client:
+                self.assertEqual(list(client.query("slow").as_rows()), [{"key": 1}])
+            server.shutdown()
 
 
 class TypeTest(unittest.TestCase):

@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from ._errors import BrokenAnswerError, Error, GatewayError
 from ._json_lines import JSON_HEADERS, Row, convert_rows, read_markers, take_rows
-from ._transport import Gateway, Transport, get_snapshot
+from ._transport import Attempt, Transport, get_snapshot
 
 T = TypeVar("T")
 
@@ -58,7 +58,7 @@ class ResumableAnswer(Generic[T]):
         self._failure = Error("the answer was closed")
         self._pieces.close()
 
-    def _read_pieces(self, gateway: Gateway) -> Iterator[list[T]]:
+    def _read_pieces(self, attempt: Attempt) -> Iterator[list[T]]:
         """Yield only rows that `_advance` has recorded."""
         raise NotImplementedError
 
@@ -78,11 +78,11 @@ class ResumableAnswer(Generic[T]):
             body["limit"] -= row_count
             self._is_complete |= body["limit"] <= 0
 
-    def _read_json(self, gateway: Gateway) -> Iterator[list[Row]]:
+    def _read_json(self, attempt: Attempt) -> Iterator[list[Row]]:
         headers = {**JSON_HEADERS, "Chunksched-Progress": "true"}
         transport = self._transport
         with transport.post_rows(
-            gateway, self._dataset, self._body, headers
+            attempt, self._dataset, self._body, headers
         ) as response:
             for marker, buffer in read_markers(response):
                 if "next_key" in marker or marker["status"] == 200:
@@ -96,8 +96,8 @@ class ResumableAnswer(Generic[T]):
 class RowAnswer(ResumableAnswer[Row]):
     """The rows of a query as dictionaries, in key order."""
 
-    def _read_pieces(self, gateway: Gateway) -> Iterator[list[Row]]:
-        return self._read_json(gateway)
+    def _read_pieces(self, attempt: Attempt) -> Iterator[list[Row]]:
+        return self._read_json(attempt)
 
 
 class Answer(ResumableAnswer[pa.RecordBatch]):
@@ -127,22 +127,22 @@ class Answer(ResumableAnswer[pa.RecordBatch]):
                 f"the batches have incompatible schemas ({error}): iterate over them"
             ) from error
 
-    def _read_pieces(self, gateway: Gateway) -> Iterator[list[pa.RecordBatch]]:
+    def _read_pieces(self, attempt: Attempt) -> Iterator[list[pa.RecordBatch]]:
         while self._has_schema and not self._is_complete:
             try:
-                yield from self._read_arrow(gateway)
+                yield from self._read_arrow(attempt)
             except GatewayError as error:
                 if error.code not in ("no_schema", "schema_changed"):
                     raise
                 self._has_schema = error.code == "schema_changed"
         if not self._is_complete:
-            for rows in self._read_json(gateway):
+            for rows in self._read_json(attempt):
                 yield [convert_rows(rows)] if rows else []
 
-    def _read_arrow(self, gateway: Gateway) -> Iterator[list[pa.RecordBatch]]:
+    def _read_arrow(self, attempt: Attempt) -> Iterator[list[pa.RecordBatch]]:
         body, transport = {**self._body, "format": "arrow"}, self._transport
         with transport.post_rows(
-            gateway, self._dataset, body, ARROW_HEADERS
+            attempt, self._dataset, body, ARROW_HEADERS
         ) as response:
             # A resumed answer would repeat the batches that no next_key has followed.
             pending: list[pa.RecordBatch] = []

@@ -29,6 +29,7 @@ class Client:
 
         A gateway has failed after `timeout` seconds of silence. A request raises
         `UnavailableError` after `retry_timeout` seconds of failures without progress.
+        A healthy gateway whose scan has yet to answer gets a longer timeout each time.
         `headers` are added to each request, for example for a proxy's authentication.
         """
         urls = [gateways] if isinstance(gateways, str) else gateways

@@ -8,7 +8,7 @@ from typing import Any
 import pyarrow as pa
 
 from ._json_lines import JSON_HEADERS, Row, convert_rows, read_markers, take_rows
-from ._transport import Gateway, Transport
+from ._transport import Attempt, Transport
 
 ROLLBACK_STATUS, BATCH_END_STATUS = 205, 206
 
@@ -42,10 +42,10 @@ def follow_dataset(
     body = {**parameters, "follow": True}
     last_marker: Row | None = None
 
-    def read_updates(gateway: Gateway) -> Iterator[Update | None]:
+    def read_updates(attempt: Attempt) -> Iterator[Update | None]:
         """Yield None for a keep-alive marker, which shows that the gateway works."""
         nonlocal last_marker
-        with transport.post_rows(gateway, dataset, body, JSON_HEADERS) as response:
+        with transport.post_rows(attempt, dataset, body, JSON_HEADERS) as response:
             rollbacks: list[tuple[int, int]] = []
             for marker, buffer in read_markers(response):
                 if marker["status"] == ROLLBACK_STATUS:

@@ -9,7 +9,8 @@ import threading
 import time
 import zlib
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import quote, urlsplit
 
@@ -20,6 +21,8 @@ T = TypeVar("T")
 MAX_PROBLEM_SIZE = 64 << 10
 MAX_IDLE_CONNECTION_COUNT = 16
 MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.05, 2.0
+# The maximum is the default of max_query_duration.
+HEADER_TIMEOUT_GROWTH, MAX_HEADER_TIMEOUT_SECONDS = 4, 1800.0
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException, zlib.error, BrokenAnswerError)
 
 logger = logging.getLogger("chunksched")
@@ -45,10 +48,28 @@ class Gateway:
         context = self._ssl_context
         return http.client.HTTPSConnection(address, timeout=timeout, context=context)
 
+    def check_health(self, timeout: float, headers: Mapping[str, str]) -> bool:
+        with closing(self.take_connection(timeout)) as connection:
+            try:
+                connection.request("GET", f"{self.base_path}/healthz", None, headers)
+                with connection.getresponse() as response:
+                    return response.status == 200
+            except TRANSPORT_ERRORS:
+                return False
+
     def close_idle_connections(self) -> None:
         connections, self.idle_connections = self.idle_connections, []
         for connection in connections:
             connection.close()
+
+
+@dataclass
+class Attempt:
+    """One request. A scan sends no header while it finds no row in its first chunk."""
+
+    gateway: Gateway
+    header_timeout: float
+    has_header_timed_out: bool = False
 
 
 class Transport:
@@ -67,19 +88,21 @@ class Transport:
         self._lock = threading.Lock()
 
     def run_with_failover(
-        self, attempt: Callable[[Gateway], Iterator[T]]
+        self, read_items: Callable[[Attempt], Iterator[T]]
     ) -> Generator[T, None, None]:
-        """Call `attempt` on the next gateway after each transient failure.
+        """Call `read_items` on the next gateway after each transient failure.
 
         Each item counts as progress, and restarts `retry_timeout`.
         """
         failures: dict[str, Exception] = {}
         backoff_seconds, failure_count, deadline = MIN_BACKOFF_SECONDS, 0, 0.0
+        header_timeout = self._timeout
         while True:
             index = self._gateway_index
             gateway = self.gateways[index]
+            attempt = Attempt(gateway, header_timeout)
             try:
-                for item in attempt(gateway):
+                for item in read_items(attempt):
                     backoff_seconds, failure_count = MIN_BACKOFF_SECONDS, 0
                     yield item
                 return
@@ -92,6 +115,13 @@ class Transport:
                 failures[gateway.url] = error
             logger.info("%s has failed: %r", gateway.url, failures[gateway.url])
             self._gateway_index = (index + 1) % len(self.gateways)
+            if (
+                attempt.has_header_timed_out
+                and header_timeout < MAX_HEADER_TIMEOUT_SECONDS
+                and gateway.check_health(self._timeout, self._headers)
+            ):
+                header_timeout *= HEADER_TIMEOUT_GROWTH
+                continue
             if failure_count == 0:
                 deadline = time.monotonic() + self._retry_timeout
             failure_count += 1
@@ -113,7 +143,7 @@ class Transport:
     @contextmanager
     def post_rows(
         self,
-        gateway: Gateway,
+        attempt: Attempt,
         dataset: str,
         body: Mapping[str, Any],
         headers: Mapping[str, str],
@@ -123,6 +153,7 @@ class Transport:
             min_snapshot = max(body.get("min_snapshot") or 0, self._min_snapshot)
             body = {**body, "min_snapshot": min_snapshot or None}
         keep_alive_milliseconds = int(1000 * min(self._timeout / 4, 1))
+        gateway = attempt.gateway
         connection, is_reusable = gateway.take_connection(self._timeout), False
         try:
             connection.request(
@@ -136,7 +167,7 @@ class Transport:
                     **self._headers,
                 },
             )
-            with connection.getresponse() as response:
+            with self._await_response(connection, attempt) as response:
                 if response.status != 200:
                     raise read_problem(response)
                 yield response
@@ -147,6 +178,19 @@ class Transport:
                 idle_connections.append(connection)
             else:
                 connection.close()
+
+    def _await_response(
+        self, connection: http.client.HTTPConnection, attempt: Attempt
+    ) -> http.client.HTTPResponse:
+        connected_socket = connection.sock
+        connected_socket.settimeout(attempt.header_timeout)
+        try:
+            response = connection.getresponse()
+        except TimeoutError:
+            attempt.has_header_timed_out = True
+            raise
+        connected_socket.settimeout(self._timeout)
+        return response
 
 
 def drain_response(response: http.client.HTTPResponse) -> bool:
