@@ -40,7 +40,8 @@ func TestRecoveryKeepsHoldersThatReachOnlyGateways(t *testing.T) {
 		c.startPartition(isolateFromSchedulers(holder))
 	}
 	c.startNodes(c.schedulers...)
-	c.waitUntil("the gateway serves the new epoch", func() bool { return c.queryGateway(gateway, slots, true, true).Snapshot > epochGap })
+	recovered := c.waitForStatus("the recovery has begun", func(status clusterStatus) bool { return status.RecoveryCount > 0 }).Snapshot
+	c.waitUntil("the gateway serves the recovery", func() bool { return c.queryGateway(gateway, slots, true, true).Snapshot >= recovered })
 	for _, path := range append(paths, "/v1/datasets/events/rows?allow_stale=true") {
 		var answer read
 		c.sendQuery(&answer, gateway, path)

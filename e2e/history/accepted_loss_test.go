@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/generation"
 )
 
 // This file checks the procedures with which an operator accepts a loss. The history then continues from the saved
@@ -47,7 +49,10 @@ func (c *cluster) continueFromSaved(random *rand.Rand, saved savedCluster, accep
 	lostSnapshot, lost, start := c.readSnapshot(), c.cloneHistory(&c.history), c.getTime()
 	lostCursor := c.followToHead(c.newStreamFollower(0)).cursor
 	acceptLoss()
-	c.waitForStatus("the numbers exceed the lost ones", func(status clusterStatus) bool { return status.Snapshot > lostSnapshot+epochGap })
+	// The lost history has committed until acceptLoss stopped it, but in no later generation.
+	c.waitForStatus("the numbers exceed the lost ones", func(status clusterStatus) bool {
+		return generation.GetGeneration(status.Snapshot) > generation.GetGeneration(lostSnapshot)
+	})
 	c.waitForSchedulers()
 	c.waitForGateways()
 	c.waitUntilIdle()

@@ -36,7 +36,7 @@ func (c *checker) getBaseBounds(j *job, slots slotRange) (lowest, highest uint64
 				lowest = 0
 				continue
 			}
-			lowest, highest = min(lowest, w.change.visibleFrom), max(highest, w.change.visibleFrom)
+			lowest, highest = min(lowest, w.change.Snapshot), max(highest, w.change.Snapshot)
 		}
 		return lowest, highest
 	default:
@@ -49,7 +49,7 @@ func (c *checker) checkWrites() {
 		for index, w := range writes[1:] {
 			_, base := c.getBaseBounds(w.change.job, slotRange{slot, slot + 1})
 			previous := writes[index].change
-			c.checkRule(ruleLostUpdate, previous.visibleFrom <= base, "in slot %d, %v overwrote %v", slot, w.change, previous)
+			c.checkRule(ruleLostUpdate, previous.Snapshot <= base, "in slot %d, %v overwrote %v", slot, w.change, previous)
 		}
 	}
 	for _, applied := range c.changes {
@@ -130,8 +130,8 @@ func (c *checker) isWithdrawn(id uint64) bool {
 func (c *checker) listSnapshots(period interval) []uint64 {
 	snapshots, last := []uint64{c.findSnapshotBefore(period.Start)}, c.findSnapshotAfter(period.End)
 	for _, other := range c.changes {
-		if other.visibleFrom > snapshots[0] && other.visibleFrom <= last {
-			snapshots = append(snapshots, other.visibleFrom)
+		if other.Snapshot > snapshots[0] && other.Snapshot <= last {
+			snapshots = append(snapshots, other.Snapshot)
 		}
 	}
 	return snapshots

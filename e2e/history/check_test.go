@@ -30,7 +30,8 @@ const (
 	ruleWrongRange        = "P1, P6: a range of bytes or keys has the submitted content"
 	ruleWrongParquet      = "P1, P6: a Parquet reader gets the submitted rows"
 	ruleWrongSnapshot     = "an answer to snapshot=N shows that snapshot"
-	ruleLostSnapshot      = "snapshot=N works for max_query_duration, unless a recovery intervenes"
+	ruleLostSnapshot      = "snapshot=N works for max_query_duration"
+	ruleRenumberedChange  = "a visible change keeps its snapshot"
 	ruleMixedTables       = "the tables of one snapshot, and filters of them, show one revision"
 	ruleForgedAnswer      = "P10: a forging worker neither falsifies nor fails a read"
 	ruleWrongEngineAnswer = "P6, P10: an engine query shows its snapshot, unless it has trusted a lying worker"
@@ -67,6 +68,7 @@ func checkHistory(h *history) *checker {
 	c.checkWrites()
 	c.checkAttempts()
 	c.checkChangeReports()
+	c.checkChangeSnapshots()
 	c.checkAdministration()
 	c.checkInvitations()
 	c.checkAnswers()
@@ -84,6 +86,14 @@ func checkHistory(h *history) *checker {
 	c.checkJoins()
 	c.checkRule(ruleStalledChange, len(h.StalledChanges) == 0, "%v", h.StalledChanges)
 	return c
+}
+
+func (c *checker) checkChangeSnapshots() {
+	for _, report := range c.ChangeReports {
+		if final := c.changes[report.ID]; final != nil && report.State == stateVisible {
+			c.checkRule(ruleRenumberedChange, report.Snapshot == final.Snapshot, "%+v became %v", report, final)
+		}
+	}
 }
 
 func (c *checker) checkAdministration() {

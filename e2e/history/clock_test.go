@@ -114,5 +114,5 @@ func TestClockStepDuringAFailoverBlocksNoElection(t *testing.T) {
 		endIsolation()
 	}
 	require.NoError(t, c.ctx.Err())
-	require.Less(t, c.queryGateway(c.gateways[0], slotRange{0, 1}, true, true).Snapshot, uint64(epochGap), "the snapshot number, which a recovery would raise")
+	require.Zero(t, c.countRecoveries())
 }

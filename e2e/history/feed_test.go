@@ -3,7 +3,6 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -63,38 +62,13 @@ func (f feedRead) listsSlot(slot int) bool {
 	return slices.ContainsFunc(f.Ranges, func(keys listedChunk) bool { return keys.Start <= slot*slotKeys && (slot+1)*slotKeys <= keys.End })
 }
 
-// checkFeedChains covers writes whose first snapshot is known only within bounds.
-// Each chain of consecutive polls that spans those bounds must list the slot.
-func (c *checker) checkFeedChains() {
-	polls := slices.SortedFunc(slices.Values(c.FeedReads), func(a, b feedRead) int { return cmp.Compare(a.Since, b.Since) })
-	for slot, writes := range c.writes {
-		for _, w := range writes {
-			// isReached has the snapshots at which a chain without the slot ends.
-			isReached := map[uint64]bool{}
-			for _, poll := range polls {
-				if poll.Since < w.change.visibleFrom && !poll.listsSlot(slot) && (poll.Since < w.change.minVisibleFrom || isReached[poll.Since]) {
-					isReached[poll.Snapshot] = true
-					if poll.Since >= w.change.minVisibleFrom {
-						c.checkRule(ruleWrongFeed, poll.Snapshot < w.change.visibleFrom, "no poll of the chain that ends with %+v lists slot %d of %v", poll, slot, w.change)
-					}
-				}
-			}
-		}
-	}
-}
-
 func (c *checker) checkFeed() {
-	c.checkFeedChains()
 	for _, feed := range c.FeedReads {
 		for slot, writes := range c.writes {
-			isListed := feed.listsSlot(slot)
 			isWritten := slices.ContainsFunc(writes, func(w write) bool {
-				return feed.Since < w.change.minVisibleFrom && w.change.visibleFrom <= feed.Snapshot
+				return feed.Since < w.change.Snapshot && w.change.Snapshot <= feed.Snapshot
 			})
-			mayBeWritten := slices.ContainsFunc(writes, func(w write) bool {
-				return feed.Since < w.change.visibleFrom && w.change.minVisibleFrom <= feed.Snapshot
-			})
-			c.checkRule(ruleWrongFeed, isListed && mayBeWritten || !isListed && !isWritten, "slot %d is written: %t, in %+v", slot, isWritten, feed)
+			c.checkRule(ruleWrongFeed, feed.listsSlot(slot) == isWritten, "slot %d is written: %t, in %+v", slot, isWritten, feed)
 		}
 	}
 }

@@ -12,9 +12,6 @@ import (
 	"time"
 )
 
-// epochGap is less than the step of the snapshot numbers at a recovery, and more than a run commits.
-const epochGap = 1_000_000
-
 // change combines every report of one ID with the job that submitted it.
 type change struct {
 	changeReport
@@ -22,10 +19,8 @@ type change struct {
 	slots slotRange
 	// lifetime contains the time during which the change was pending.
 	lifetime interval
-	// visibleFrom is the first snapshot that shows the change. A recovery can raise its stamp up to maxStamp.
-	visibleFrom, maxStamp uint64
-	// minVisibleFrom is below visibleFrom if only answers tell that number, and none has the snapshots in between.
-	minVisibleFrom uint64
+	// maxStamp is Snapshot, or an upper bound of the stamp of a change that alters no chunk.
+	maxStamp uint64
 	// replaced has the former content of each slot that the change has altered.
 	replaced map[int]chunk
 }
@@ -35,7 +30,7 @@ func (c *change) altersChunks() bool {
 }
 
 func (c *change) String() string {
-	return fmt.Sprintf("change %d (%s, snapshot %d) of job %d (%s; base %d)", c.ID, c.State, c.visibleFrom, c.job.ID, c.job.Arguments, c.job.Base)
+	return fmt.Sprintf("change %d (%s, snapshot %d) of job %d (%s; base %d)", c.ID, c.State, c.Snapshot, c.job.ID, c.job.Arguments, c.job.Base)
 }
 
 // write is one step in the content of a slot.
@@ -48,7 +43,7 @@ type write struct {
 type model struct {
 	*history
 	changes map[uint64]*change
-	// writes is keyed by slot, and ordered by visibleFrom.
+	// writes is keyed by slot, and ordered by snapshot.
 	writes map[int][]write
 	// publishedAt has the earliest time at which a client knew each snapshot number.
 	publishedAt map[uint64]time.Duration
@@ -71,7 +66,7 @@ func buildModel(h *history) *model {
 		}
 	}
 	for _, c := range slices.SortedFunc(maps.Values(m.changes), func(a, b *change) int {
-		return cmp.Or(cmp.Compare(a.visibleFrom, b.visibleFrom), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(a.Snapshot, b.Snapshot), cmp.Compare(a.ID, b.ID))
 	}) {
 		if c.altersChunks() {
 			m.applyChange(c)
@@ -81,7 +76,7 @@ func buildModel(h *history) *model {
 }
 
 func (m *model) buildChange(final changeReport, j *job) *change {
-	c := &change{changeReport: final, job: j, slots: j.Slots, visibleFrom: final.Snapshot, maxStamp: final.Snapshot, replaced: map[int]chunk{}}
+	c := &change{changeReport: final, job: j, slots: j.Slots, maxStamp: final.Snapshot, replaced: map[int]chunk{}}
 	if j.Kind == jobImport && len(final.Ranges) > 0 {
 		c.slots = final.getSlots()
 	}
@@ -96,7 +91,7 @@ func (m *model) buildChange(final changeReport, j *job) *change {
 	}
 	for _, report := range m.ChangeReports {
 		if report.ID == c.ID && report.State == final.State {
-			c.lifetime.End, c.visibleFrom = min(c.lifetime.End, report.ReceivedAt), min(c.visibleFrom, report.Snapshot)
+			c.lifetime.End = min(c.lifetime.End, report.ReceivedAt)
 		}
 	}
 	if !c.altersChunks() {
@@ -108,7 +103,7 @@ func (m *model) buildChange(final changeReport, j *job) *change {
 // getRequestedContent returns what slot holds once j has succeeded.
 func (m *model) getRequestedContent(j *job, slot int) chunk {
 	if reverted := m.changes[j.Reverts]; reverted != nil {
-		return m.findWrite(slot, reverted.visibleFrom-1).content
+		return m.findWrite(slot, reverted.Snapshot-1).content
 	}
 	for _, added := range j.Chunks {
 		if added.Slots.overlaps(slotRange{slot, slot + 1}) {
@@ -119,50 +114,19 @@ func (m *model) getRequestedContent(j *job, slot int) chunk {
 }
 
 func (m *model) applyChange(c *change) {
-	var previousSnapshot uint64
 	for slot := c.slots.From; slot < c.slots.To; slot++ {
 		previous, content := m.findWrite(slot, math.MaxUint64), m.getRequestedContent(c.job, slot)
-		if previous.change != nil {
-			previousSnapshot = max(previousSnapshot, previous.change.visibleFrom)
-		}
 		if content != previous.content {
 			c.replaced[slot] = previous.content
 			m.writes[slot] = append(m.writes[slot], write{c, content})
 		}
 	}
-	// A recovery gives its own first number to a change whose visibility was not archived.
-	// Then only the answers tell whether a snapshot of an earlier epoch has shown the change.
-	reported := c.visibleFrom
-	c.minVisibleFrom = reported
-	if slices.ContainsFunc(m.Reads, func(r read) bool { return r.Failure == "" && r.Snapshot < reported && reported-r.Snapshot < epochGap }) {
-		return
-	}
-	for _, r := range m.Reads {
-		if r.Failure == "" && r.Snapshot > previousSnapshot && r.Snapshot < c.visibleFrom && r.End > c.lifetime.Start && m.showsChange(r, c) {
-			c.visibleFrom = r.Snapshot
-		}
-	}
-	c.minVisibleFrom = previousSnapshot + 1
-	for _, r := range m.Reads {
-		if r.Failure == "" && r.Snapshot < c.visibleFrom && (r.Slots.overlaps(c.slots) || r.End < c.lifetime.Start) {
-			c.minVisibleFrom = max(c.minVisibleFrom, r.Snapshot+1)
-		}
-	}
-}
-
-func (m *model) showsChange(r read, c *change) bool {
-	for slot := range c.replaced {
-		if r.Slots.overlaps(slotRange{slot, slot + 1}) && r.showsContent(slot, m.getRequestedContent(c.job, slot)) {
-			return true
-		}
-	}
-	return false
 }
 
 // findWrite returns the last write of slot up to snapshot, or the zero value.
 func (m *model) findWrite(slot int, snapshot uint64) write {
 	for _, w := range slices.Backward(m.writes[slot]) {
-		if w.change.visibleFrom <= snapshot {
+		if w.change.Snapshot <= snapshot {
 			return w
 		}
 	}

@@ -122,6 +122,10 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"change disappears", ruleLostChange, func(h *history) { h.FinalChanges = h.FinalChanges[1:] }},
 		{"valid change fails", ruleLostChange, func(h *history) { h.addJob(50, 40, stateFailed) }},
 		{"cancelled change is published", ruleLostCancellation, func(h *history) { h.FinalChanges[2].State = stateVisible }},
+		{"change gets another snapshot", ruleRenumberedChange, func(h *history) {
+			h.ChangeReports = append(h.ChangeReports, h.FinalChanges[1])
+			h.ChangeReports[len(h.ChangeReports)-1].Snapshot--
+		}},
 		{"former setting returns", ruleLostSetting, func(h *history) { h.SettingReads[0].Value-- }},
 		{"revoked name is admitted", ruleLostRevocation, func(h *history) { h.RevocationProbes[0].ExitStatus = 0 }},
 		{"change ID of two jobs", ruleRepeatedID, func(h *history) { h.ChangeReports = []changeReport{{ID: 1, Author: "job-3"}} }},
@@ -129,7 +133,7 @@ func TestEachCheckCanFail(t *testing.T) {
 			h.Reads[0].Chunks, h.Reads[1].Chunks = []listedChunk{{Version: 1, SHA256: "a"}}, []listedChunk{{Version: 1, SHA256: "b"}}
 		}},
 		{"snapshot number with two contents", ruleWrongAnswer, func(h *history) { h.addRead(22, 20, 1) }},
-		{"served version goes back", ruleWrongAnswer, func(h *history) { h.addRead(50, 40+epochGap, 1) }},
+		{"served version goes back", ruleWrongAnswer, func(h *history) { h.addRead(50, 1<<40, 1) }},
 		{"pending version is served", ruleWrongAnswer, func(h *history) { h.addRead(20, 19, 2) }},
 		{"last row is missing", ruleWrongAnswer, func(h *history) {
 			rows := h.Jobs[0].Chunks[0].buildRows(slotRange{0, 1})

@@ -16,6 +16,7 @@ type clusterStatus struct {
 	PendingChanges   int `json:"pending_changes"`
 	ChunksBelowFloor int `json:"chunks_below_floor"`
 	Downloads        int
+	RecoveryCount    int        `json:"recovery_count"`
 	AliveWorkers     int        `json:"alive_workers"`
 	HotChunks        []struct{} `json:"hot_chunks"`
 	Schedulers       []struct {
@@ -35,6 +36,10 @@ func (c *cluster) waitForStatus(description string, condition func(clusterStatus
 		return condition(status)
 	})
 	return status
+}
+
+func (c *cluster) countRecoveries() int {
+	return c.waitForStatus("a leader answers", func(clusterStatus) bool { return true }).RecoveryCount
 }
 
 func (c *cluster) findLeader() string {

@@ -87,28 +87,9 @@ func (c *cluster) readKeyRange(r *keyRangeRead, gateway *node, endpoint string) 
 
 // hasExpectedBytes reports whether r has the whole answer of its snapshot, or a prefix of it if r has failed.
 func (c *checker) hasExpectedBytes(r keyRangeRead) bool {
-	var undecided []*change
-	for _, other := range c.changes {
-		if other.mayBeShownEarly(r) {
-			undecided = append(undecided, other)
-		}
-	}
-	return c.matchesAnySubset(r, nil, undecided)
-}
-
-// matchesAnySubset reports whether r shows its snapshot, with all of applied and some subset of undecided.
-func (c *checker) matchesAnySubset(r keyRangeRead, applied, undecided []*change) bool {
-	if len(undecided) > 0 {
-		return c.matchesAnySubset(r, applied, undecided[1:]) || c.matchesAnySubset(r, append(slices.Clip(applied), undecided[0]), undecided[1:])
-	}
 	var rows []byte
 	for key := r.FromKey; key < r.ToKey; key++ {
-		var content chunk
-		for _, w := range c.writes[key/slotKeys] {
-			if w.change.visibleFrom <= r.Read.Snapshot || slices.Contains(applied, w.change) {
-				content = w.content
-			}
-		}
+		content := c.findWrite(key/slotKeys, r.Read.Snapshot).content
 		rows = append(rows, content.buildKeyRows(key, key+1)...)
 	}
 	expected := prefixRows(rows, r.Read.EngineQuery)
@@ -153,13 +134,6 @@ func (c *checker) mayLackVersion(r byteRangeRead) bool {
 		target.listedAt = min(r.ListedAt, c.findPublicationTime(r.Read.Snapshot))
 	}
 	return r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidableWithAHolder(r.Read) || c.mayHaveNoCopy(r.Read, target)
-}
-
-// mayBeShownEarly reports whether r may be the first answer that shows c, to which a recovery gave a later number.
-func (c *change) mayBeShownEarly(r keyRangeRead) bool {
-	isRenumbered := c.altersChunks() && c.Snapshot > r.Read.Snapshot+epochGap && c.lifetime.Start < r.Read.End
-	return isRenumbered && c.minVisibleFrom <= r.Read.Snapshot && r.Read.Snapshot < c.visibleFrom &&
-		c.slots.overlaps(slotRange{r.FromKey / slotKeys, (r.ToKey-1)/slotKeys + 1})
 }
 
 func (c *checker) selectRangeRule(r read) string {

@@ -45,7 +45,7 @@ func (c *checker) mayLackSnapshot(r snapshotRead, dataset string, fromKey, toKey
 	case r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidableWithAHolder(r.Read):
 		return true
 	case r.Read.Failure == "snapshot_expired":
-		return r.Read.Snapshot > r.Requested+epochGap
+		return false
 	case r.Read.Failure == "snapshot_behind":
 		return c.mayPreventRenewal(r.Read.Gateway, interval{r.Read.Start - graceWindow, r.Read.End})
 	}
