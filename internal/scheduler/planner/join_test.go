@@ -40,7 +40,9 @@ func TestRepeatedCorrectionsLeaveEachVersionWholeCopiesForEngines(t *testing.T) 
 func TestExtraReplicasDelayNoJoinThatEnginesAwait(t *testing.T) {
 	h, version := newEngineHarness(t)
 	h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: 4})
-	countCopies := func() int { return version.CountEligible(placement.Confirmed) + version.CountEligible(placement.Listed) }
+	countCopies := func() int {
+		return version.CountEligible(placement.Confirmed) + version.CountEligible(placement.Listed)
+	}
 	for cycle := 0; countCopies() < version.Floor()+4; cycle++ {
 		require.Less(t, cycle, 200, "the extra replicas are missing")
 		if countCopies() < 2 {
