@@ -27,6 +27,8 @@ On an idle fleet that backlog takes 272 s.
 
 `scenarios/extra/backlog-during-repair.yaml` is the second case without other traffic. Its last append is served after 550 and 567 s (seeds 1 and 2), 2.0 and 2.1 times the bound. Last copies precede appends, and by their bytes they are not finished when the backlog arrives. Seed 1 has a repair p99 of 3,495 s against 3,090 s, and ends with no chunk below its floor.
 
+**An append in parts has spares too.** During the reindex, its tail was one of 114 copies of parts on a busy worker. Over seeds 1 to 3, spares lowered the p99 from 3.9, 4.5 and 4.1 s to 2.8, 3.0 and 2.8 s. The reindex takes 1 to 3% longer.
+
 ## What failed
 
 - **Sorting appends to the front of the queue of large changes** gave 815 s in the last case. Once eight demands wait for one site, the dispatcher continues from a rotating index, which is mostly in the reindex. I first blamed the shuffling of replicas within the queue; limiting that changed nothing. A queue of their own fixed it.

@@ -41,6 +41,21 @@ On real processes, four full workers of 13 MB served five and seven corrections 
 
 Two ways to publish that correction anyway were not built, because each breaks a promise that the state checks: to publish it with two copies (P3), or to retire a replica of another chunk that has only its floor.
 
+With both rules, and other changes of the same day, seed 1 has:
+
+| case | correction p99, before; after | chunks below the floor, before; after |
+| --- | --- | --- |
+| 90% full, 10% lost | 4.2; 3.8 s | 3,533; 3,553 |
+| 97% full, 10% lost | 79; 4.3 s | 16,510; 16,593 |
+| 75% full, 30% lost | 7.6; 6.3 s (seed 2: 3.8 s after) | 19,301; 19,370 |
+
+**Two attempts failed.**
+
+- In the last case, last copies leave about 20 disks with free space, so parts queue on those. Letting them take only half of the reserve gave 41 s, and 3.8 s with seed 2.
+- Seeds 2 and 6 of `small-full-fleet.yaml` have a p99 of 43 and 67 s. A backlog there counts as a burst, and loses the reserve. Giving it the reserve left 38 and 53 s, with a repair p99 of 56 and 90 s: the retired copies of one retention take 200 of the 220 to 245 MB beside the listed ones.
+
+On real processes at a load average of 100 to 200, seeds 1 and 3 of that scenario had a p99 of 5.0 and 16 s, against 4.5 and 5.6 s in `sim`.
+
 ## What remains
 
 - Appends grow the data, so they wait on a full fleet: 2,257 s in the first column, as before.

@@ -83,6 +83,11 @@ func TestLastCopiesOfPartsDoNotYieldToARepair(t *testing.T) {
 	for _, worker := range listWorkers(version, placement.Listed) {
 		h.SetLiveness(worker, placement.Dead)
 	}
+	for _, part := range version.ListRetiredParts() {
+		for _, spareHolder := range listWorkers(part, placement.Retired)[1:] {
+			h.SetLiveness(spareHolder, placement.Dead)
+		}
+	}
 	var partBytes int64
 	for _, worker := range workers {
 		if worker.Liveness() == placement.Dead {

@@ -399,3 +399,13 @@ func TestJoinAtUnderHalfOfTheBudgetIsNoFault(t *testing.T) {
 		return !version.HasParts()
 	})
 }
+
+func TestAppendInPartsDoesNotWaitForOneStalledWorker(t *testing.T) {
+	h, _, _ := newPartsHarness(t)
+	change, version := h.putWithParts(100)
+	require.Empty(t, change.Removes())
+	h.runUntil(10, func() bool { return version.HasParts() && version.Parts()[0].ReplicaCount() > 0 })
+	assert.Equal(t, version.Floor()+1, version.Parts()[0].ReplicaCount())
+	h.stalled[listWorkers(version.Parts()[0], placement.Assigned)[0]] = true
+	h.runUntilVisible(3, change)
+}

@@ -134,7 +134,7 @@ func (s *splitter) splitIfFaster(task *task, r *request, whole *fleet.Offer) boo
 		return false
 	}
 	// Spares that had to queue would delay the floors.
-	hasSpares := !task.change.isAppend() && b.partBytes+float64(copyCount+1)*size <= max(onePartSeconds, cycle)*b.rate &&
+	hasSpares := b.partBytes+float64(copyCount+1)*size <= max(onePartSeconds, cycle)*b.rate &&
 		s.hasSpaceForParts((copyCount+1)*charge) && s.canDelayRepairs(task.change, float64(copyCount+1)*size)
 	if hasSpares {
 		backlogBytes, copyCount = backlogBytes+size, copyCount+1
