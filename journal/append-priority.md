@@ -27,7 +27,7 @@ On an idle fleet that backlog takes 272 s.
 
 `scenarios/extra/backlog-during-repair.yaml` is the second case without other traffic. Its last append is served after 550 and 567 s (seeds 1 and 2), 2.0 and 2.1 times the bound. Last copies precede appends, and by their bytes they are not finished when the backlog arrives. Seed 1 has a repair p99 of 3,495 s against 3,090 s, and ends with no chunk below its floor.
 
-**An append in parts has spares too.** During the reindex, its tail was one of 114 copies of parts on a busy worker. Over seeds 1 to 3, spares lowered the p99 from 3.9, 4.5 and 4.1 s to 2.8, 3.0 and 2.8 s. The reindex takes 1 to 3% longer.
+**An append in parts has spares too.** During the reindex, its tail was one of 114 copies of parts on a busy worker. Over seeds 1 to 3, spares lowered the p99 from 3.9, 4.5 and 4.1 s to 2.8, 3.0 and 2.8 s. The reindex takes 1 to 3% longer. They are limited to fleets below 90% fill without a running repair: without that limit, one of two seeds of a 30% loss at 75% fill had a correction p99 of 41 s instead of 6.3 s, which was not traced.
 
 ## What failed
 

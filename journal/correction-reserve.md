@@ -51,7 +51,7 @@ With both rules, and other changes of the same day, seed 1 has:
 
 **Two attempts failed.**
 
-- In the last case, last copies leave about 20 disks with free space, so parts queue on those. Letting them take only half of the reserve gave 41 s, and 3.8 s with seed 2.
+- In the last case, last copies leave about 20 disks with free space, so parts queue on those. Stopping them at half of the reserve changed no figure of seed 1, because they still take it once no other space is left.
 - Seeds 2 and 6 of `small-full-fleet.yaml` have a p99 of 43 and 67 s. A backlog there counts as a burst, and loses the reserve. Giving it the reserve left 38 and 53 s, with a repair p99 of 56 and 90 s: the retired copies of one retention take 200 of the 220 to 245 MB beside the listed ones.
 
 On real processes at a load average of 100 to 200, seeds 1 and 3 of that scenario had a p99 of 5.0 and 16 s, against 4.5 and 5.6 s in `sim`.

@@ -133,8 +133,11 @@ func (s *splitter) splitIfFaster(task *task, r *request, whole *fleet.Offer) boo
 	if wholeSeconds < max(minSplitSpeedup*partsSeconds, partsSeconds+minSplitCycles*cycle) || !s.hasSpaceForParts(copyCount*charge) || !s.canDelayRepairs(task.change, float64(copyCount)*size) {
 		return false
 	}
+	// The spares of an append take neither budget from repairs nor the last space from corrections.
+	const maxFillForAppendSpares = 0.9
+	allowsSpares := !task.change.isAppend() || b.repairRate == 0 && s.fleet.GetMeanFill() < maxFillForAppendSpares
 	// Spares that had to queue would delay the floors.
-	hasSpares := b.partBytes+float64(copyCount+1)*size <= max(onePartSeconds, cycle)*b.rate &&
+	hasSpares := allowsSpares && b.partBytes+float64(copyCount+1)*size <= max(onePartSeconds, cycle)*b.rate &&
 		s.hasSpaceForParts((copyCount+1)*charge) && s.canDelayRepairs(task.change, float64(copyCount+1)*size)
 	if hasSpares {
 		backlogBytes, copyCount = backlogBytes+size, copyCount+1
