@@ -141,7 +141,8 @@ func isDrainedByAdministrator(core workercore.Status) bool {
 // for the deletions of a quarantined worker.
 func isDrained(core workercore.Status) bool {
 	isLasting := core.Leaving && core.Worker.GetDraining() || isDrainedByAdministrator(core)
-	hasAllRecords := core.Worker.GetReconciled() || nodeprotocol.AreRecordsCompleteWithoutInventory(core.Worker, core.Epoch)
+	hasAllRecords := core.Worker.GetReconciled() ||
+		nodeprotocol.AreRecordsCompleteWithoutInventory(core.Worker, core.Epoch)
 	remainingCount := core.EntryCount
 	if core.Worker.GetQuarantineReason() != "" {
 		remainingCount -= core.DeletionCount

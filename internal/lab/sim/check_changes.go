@@ -41,7 +41,8 @@ type changeTracker struct {
 	changesByKey map[string]*trackedChange
 	// unresolved holds the change that adds each object that is not yet resolved.
 	unresolved map[uint64]*trackedChange
-	// versions is indexed by the epoch of a version ID, and then by its offset from firstIDs. Epochs without one are omitted.
+	// versions is indexed by the epoch of a version ID, and then by its offset from firstIDs. Epochs without
+	// one are omitted.
 	versions [][]submittedVersion
 	// mergedVersions holds the sources of each merged object, from firstMergedObject, until it is visible.
 	mergedVersions [][]uint64

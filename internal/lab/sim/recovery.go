@@ -118,7 +118,8 @@ func (p *schedulerProcess) applyEntry(entry *logEntry) *schedulercore.Commit {
 // the retention of every copy starts now at the earliest.
 func (c *checker) observeRecovery(recovered replica) {
 	previous := c.newest
-	if number := recovered.state.Number(); generation.GetGeneration(number) <= generation.GetGeneration(previous.Number()) {
+	number := recovered.state.Number()
+	if generation.GetGeneration(number) <= generation.GetGeneration(previous.Number()) {
 		c.addViolation("P2", "a recovery took number %d after number %d", number, previous.Number())
 	}
 	c.addPublication(receiveSnapshot(recovered.machine.NewFullSnapshot()))

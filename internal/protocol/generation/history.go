@@ -106,8 +106,9 @@ func (h *History) IsSkipped(number uint64) bool {
 	})
 }
 
-// GetPosition returns the position of a record. Its Hash is zero unless that is retained. A node may store it only if that record is
-// archived. The position of an unarchived record is for the committee's votes, and proves no loss.
+// GetPosition returns the position of a record. Its Hash is zero unless that is retained. A node may store it
+// only if that record is archived. The position of an unarchived record is for the committee's votes, and proves
+// no loss.
 func (h *History) GetPosition(sequence, number uint64) Position {
 	seal := h.findSeal(sequence)
 	hash, _ := h.findHash(sequence)

@@ -41,8 +41,8 @@ func (p Position) ToProto() *pb.Position {
 	return &pb.Position{LineageId: p.LineageID, SealId: p.SealID, Sequence: p.Sequence, Hash: p.Hash, Number: p.Number}
 }
 
-// Encode returns a version byte, the fields in big-endian order, and an HMAC-SHA-256 of those and clusterID. key derives
-// from the CA.
+// Encode returns a version byte, the fields in big-endian order, and an HMAC-SHA-256 of those and clusterID.
+// key derives from the CA.
 func (p Position) Encode(key []byte, clusterID string) []byte {
 	encoded, _ := binary.Append([]byte{positionVersion}, binary.BigEndian, p) // Position has a fixed size.
 	return append(encoded, computeMAC(key, clusterID, encoded)...)

@@ -204,7 +204,9 @@ func (v *leaderView) resolvePosition(s *generationState, stored position) {
 }
 
 func (v *leaderView) visitRecoveryEnd() {
-	sealed := v.selectWorkers(func(worker generationWorker) bool { return worker.stored.generation == v.getGeneration() })
+	sealed := v.selectWorkers(func(worker generationWorker) bool {
+		return worker.stored.generation == v.getGeneration()
+	})
 	evidence := generation.RecoveryEvidence{
 		RosterSize: bits.OnesCount8(
 			uint8(v.records.roster),

@@ -98,7 +98,8 @@ func (t *logTable) findConfirmedPrefix(log logID, archivedSequence uint8) logID 
 	confirmed := prefixes[1]
 	for _, prefix := range prefixes[2 : max(archivedSequence, 1)+1] {
 		kind := t.logs[prefix].last.kind
-		if isConfirmed = kind == confirmationRecord || isConfirmed && kind != sealRecord && kind != lineageRecord; isConfirmed {
+		isConfirmed = kind == confirmationRecord || isConfirmed && kind != sealRecord && kind != lineageRecord
+		if isConfirmed {
 			confirmed = prefix
 		}
 	}

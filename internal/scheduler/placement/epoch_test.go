@@ -24,7 +24,8 @@ func (s *State) BeginRecovery(epoch, lastKnownNumber uint64) error {
 func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
 	epoch := nodeprotocol.GetEpoch(firstNumber)
 	if current := nodeprotocol.GetEpoch(s.number); epoch <= current || epoch > maxEpoch {
-		return catalog.Errorf(catalog.Conflict, "the recovery's epoch is %d, expected %d to %d", epoch, current+1, maxEpoch)
+		return catalog.Errorf(catalog.Conflict, "the recovery's epoch is %d, expected %d to %d", epoch, current+1,
+			maxEpoch)
 	}
 	seal := catalog.NewEpochEffect(lastKnownNumber).GetBeginEpoch()
 	if s.catalog.HasGenerations() {

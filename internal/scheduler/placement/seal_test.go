@@ -81,8 +81,10 @@ func requireNumberIsLost(t *testing.T, lost, current *placement.State) {
 func TestTwoRecoveriesFromOneArchiveIssueDifferentNumbers(t *testing.T) {
 	forEachCommandVersion(t, func(t *testing.T, commandVersion uint32) {
 		for _, prefix := range [][]historyStep{nil, {fillAt(0), endRecovery}} {
-			lost := buildHistory(t, commandVersion, append(prefix, recoverAt(time.Minute), endRecovery, acknowledgeChange)...)
-			requireNumberIsLost(t, lost, buildHistory(t, commandVersion, append(prefix, recoverAt(time.Minute+time.Second))...))
+			lost := buildHistory(t, commandVersion,
+				append(prefix, recoverAt(time.Minute), endRecovery, acknowledgeChange)...)
+			requireNumberIsLost(t, lost, buildHistory(t, commandVersion,
+				append(prefix, recoverAt(time.Minute+time.Second))...))
 		}
 	})
 }
@@ -114,8 +116,10 @@ func TestSealOfAnEarlierReleaseExceedsTheEpochsOfItsAcceptedLosses(t *testing.T)
 
 func TestSealExceedsEveryPosition(t *testing.T) {
 	for _, lastKnownNumber := range []uint64{0, 1} {
-		state, position := buildHistory(t, catalog.MaxCommandVersion), generation.Position{Number: generation.MaxNumber / 4 * 3}
-		recovery := placement.Recovery{SealID: 1, Positions: []generation.Position{position}, LastKnownNumber: lastKnownNumber}
+		state, position := buildHistory(t, catalog.MaxCommandVersion),
+			generation.Position{Number: generation.MaxNumber / 4 * 3}
+		recovery := placement.Recovery{SealID: 1, Positions: []generation.Position{position},
+			LastKnownNumber: lastKnownNumber}
 		require.NoError(t, state.Recover(recovery))
 		assert.Greater(t, state.Number(), position.Number)
 		assert.Zero(t, state.Catalog().RolledBackNumber())
@@ -139,23 +143,30 @@ func TestPositionComparesADiskWithTheArchive(t *testing.T) {
 		disk, archive steps
 		isCovered     bool
 	}{
-		"a disk of the first epoch":            {nil, twoRecoveries, true},
-		"a disk of an ended epoch":             {twoRecoveries[:2], twoRecoveries, true},
-		"a disk in a recovery of the archive":  {twoRecoveries[:4], twoRecoveries, true},
-		"another recovery":                     {steps{recoverAt(early), endRecovery}, twoRecoveries, false},
-		"another recovery on a later clock":    {steps{recoverAt(2 * late), endRecovery}, twoRecoveries, false},
-		"another recovery at the same time":    {steps{recoverAt(middle), endRecovery}, twoRecoveries, false},
-		"a recovery after another":             {steps{recoverAt(early), endRecovery, recoverAt(middle)}, twoRecoveries, false},
-		"two recoveries after a lost change":   {steps{acknowledgeChange, recoverAt(early), recoverAt(middle)}, twoRecoveries, false},
-		"an abandoned recovery":                {steps{recoverAt(early)}, twoRecoveries, true},
-		"abandoned recoveries of an older one": {append(twoRecoveries[:2:2], recoverAt(late), recoverAt(late)), twoRecoveries, true},
-		"an abandoned fill":                    {steps{fillAt(early)}, twoRecoveries, true},
-		"a change before an accepted loss":     {steps{acknowledgeChange, recoverAt(early), endRecovery}, steps{fill}, true},
-		"a change after an accepted loss":      {steps{fill, endRecovery, acknowledgeChange}, steps{fill, recoverAt(late)}, false},
-		"a change after an earlier clock":      {steps{fill, recoverAt(early), endRecovery}, steps{fill, recoverAt(late)}, false},
-		"another fill":                         {steps{fillAt(early), endRecovery}, steps{fill}, false},
+		"a disk of the first epoch":           {nil, twoRecoveries, true},
+		"a disk of an ended epoch":            {twoRecoveries[:2], twoRecoveries, true},
+		"a disk in a recovery of the archive": {twoRecoveries[:4], twoRecoveries, true},
+		"another recovery":                    {steps{recoverAt(early), endRecovery}, twoRecoveries, false},
+		"another recovery on a later clock":   {steps{recoverAt(2 * late), endRecovery}, twoRecoveries, false},
+		"another recovery at the same time":   {steps{recoverAt(middle), endRecovery}, twoRecoveries, false},
+		"a recovery after another": {steps{recoverAt(early), endRecovery, recoverAt(middle)},
+			twoRecoveries, false},
+		"two recoveries after a lost change": {steps{acknowledgeChange, recoverAt(early), recoverAt(middle)},
+			twoRecoveries, false},
+		"an abandoned recovery": {steps{recoverAt(early)}, twoRecoveries, true},
+		"abandoned recoveries of an older one": {append(twoRecoveries[:2:2], recoverAt(late), recoverAt(late)),
+			twoRecoveries, true},
+		"an abandoned fill": {steps{fillAt(early)}, twoRecoveries, true},
+		"a change before an accepted loss": {steps{acknowledgeChange, recoverAt(early), endRecovery}, steps{fill},
+			true},
+		"a change after an accepted loss": {steps{fill, endRecovery, acknowledgeChange},
+			steps{fill, recoverAt(late)}, false},
+		"a change after an earlier clock": {steps{fill, recoverAt(early), endRecovery},
+			steps{fill, recoverAt(late)}, false},
+		"another fill": {steps{fillAt(early), endRecovery}, steps{fill}, false},
 	} {
-		disk, archived := buildHistory(t, catalog.MaxCommandVersion, test.disk...), buildHistory(t, catalog.MaxCommandVersion, test.archive...)
+		disk, archived := buildHistory(t, catalog.MaxCommandVersion, test.disk...),
+			buildHistory(t, catalog.MaxCommandVersion, test.archive...)
 		assert.Equal(t, test.isCovered, archived.Catalog().CoversRecord(disk.GetPosition()), name)
 	}
 }

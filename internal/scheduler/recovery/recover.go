@@ -97,7 +97,8 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 	input := m.newRecoveryInput(state.ClusterID(), head)
 	input.ArchivedSequence, input.IsFromDisk = head.LastSequence, unusableReason == nil
 	payload := newSealPayload(head, state.Catalog())
-	if remaining := payload.getDelay() - time.Since(m.startedAt); remaining > 0 && !recovery.IsAuthorized && input.LastKnownNumber == 0 {
+	if remaining := payload.getDelay() - time.Since(m.startedAt); remaining > 0 && !recovery.IsAuthorized &&
+		input.LastKnownNumber == 0 {
 		return fmt.Errorf("the last %d recoveries have not ended, so the next one waits for %s: remove their cause, and then run 'chunksched recover' to skip the delay",
 			payload.SealCount-1, remaining.Round(time.Second))
 	}
@@ -118,8 +119,9 @@ func (m *Manager) newRecoveryInput(clusterID string, head *archive.Head) placeme
 	// The epoch of a replaced cluster can exceed the clock's bound for this one.
 	headPosition := generation.Position{Number: generation.GetFirstNumber(head.Epoch)}
 	return placement.Recovery{
-		SealID: process.NewRandomID() | 1, Now: m.process.ReadMedianClock(), LastKnownNumber: view.Core.GetAcceptedLoss(),
-		Positions: append(view.Core.ListUncoveredPositions(clusterID), headPosition),
+		SealID: process.NewRandomID() | 1, Now: m.process.ReadMedianClock(),
+		LastKnownNumber: view.Core.GetAcceptedLoss(),
+		Positions:       append(view.Core.ListUncoveredPositions(clusterID), headPosition),
 	}
 }
 
@@ -186,14 +188,18 @@ func (m *Manager) replaceClusterByBackup(ctx context.Context, backup *catalog.Ca
 		for _, name := range replaced.RevokedNodes() {
 			effects = append(effects, catalog.NewRevokeEffect(name))
 		}
-		number, err = m.fillArchive(ctx, recovery, found, head, backup, effects, replaced.GetPosition(replaced.Sequence(), 0))
+		number, err = m.fillArchive(ctx, recovery, found, head, backup, effects,
+			replaced.GetPosition(replaced.Sequence(), 0))
 		return err
 	})
 	return number, err
 }
 
 // fillArchive seals target with source and effects, and returns the first number. Whatever followed source is a lost history.
-func (m *Manager) fillArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, source *catalog.Catalog, effects []*pb.CatalogEffect, replaced ...generation.Position) (uint64, error) {
+func (m *Manager) fillArchive(
+	ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head,
+	source *catalog.Catalog, effects []*pb.CatalogEffect, replaced ...generation.Position,
+) (uint64, error) {
 	input, lastNumber := m.newRecoveryInput(source.ClusterID(), head), source.LastNumber()
 	input.ArchivedSequence, input.LastKnownNumber = source.Sequence(), lastNumber
 	input.Positions = append(input.Positions, replaced...)

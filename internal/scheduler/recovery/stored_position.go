@@ -31,7 +31,8 @@ func (m *Manager) StorePosition(ctx context.Context) {
 		if delay = archiveReferenceInterval; content == nil || string(content) == string(stored) {
 			continue
 		}
-		if delay = positionInterval; fsync.TryOverwrite(path, stored, content) || fsync.WriteFile(path, content, 0o600) == nil {
+		delay = positionInterval
+		if fsync.TryOverwrite(path, stored, content) || fsync.WriteFile(path, content, 0o600) == nil {
 			stored = content
 		} else {
 			delay = formerClusterRetryDelay

@@ -95,7 +95,8 @@ type Config struct {
 	FormerClusterID string
 	// CACreatedAt is the time of `chunksched init`. With the zero value, no first start counts as late.
 	CACreatedAt time.Time
-	// ProofKey authenticates positions and revocations. It is secret, and equal on all schedulers that ever serve the cluster.
+	// ProofKey authenticates positions and revocations. It is secret, and equal on all schedulers that ever
+	// serve the cluster.
 	ProofKey []byte
 	// OnLostCommits must start a recovery, because nodes have applied commits that the log lacks. It may be nil.
 	OnLostCommits func()

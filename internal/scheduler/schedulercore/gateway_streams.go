@@ -89,7 +89,8 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.Acknowledged, ReportNow: barrier.GetFirstOfTerm(), RequestsTestReads: true}
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)
 			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{
-				Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}, SignedPosition: c.offerPosition(&stream.streamHeader),
+				Update:         &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat},
+				SignedPosition: c.offerPosition(&stream.streamHeader),
 			})
 		}
 	}

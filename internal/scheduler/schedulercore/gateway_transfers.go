@@ -120,7 +120,8 @@ func (c *Core) pushDelta(commit *Commit) {
 	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
 	isNewGeneration := generation.GetGeneration(commit.Delta.GetBase()) < generation.GetGeneration(c.state.Number())
 	for _, stream := range slices.Clone(c.gateways.All()) {
-		if position := c.offerPosition(&stream.streamHeader); (isNewGeneration || commit.ReplacesRouting) && position != nil {
+		position := c.offerPosition(&stream.streamHeader)
+		if (isNewGeneration || commit.ReplacesRouting) && position != nil {
 			// A gateway that has served a change must be able to reveal its loss.
 			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{SignedPosition: position})
 		}

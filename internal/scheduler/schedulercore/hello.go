@@ -24,7 +24,9 @@ type foreignNode struct {
 }
 
 // acceptHello returns the answer to a node's Hello, or why it is refused. It sets the position of header.
-func (c *Core) acceptHello(header *streamHeader, isGateway bool, hello *pb.Hello, now time.Duration) (*pb.Welcome, error) {
+func (c *Core) acceptHello(
+	header *streamHeader, isGateway bool, hello *pb.Hello, now time.Duration,
+) (*pb.Welcome, error) {
 	clusterID, name := c.state.ClusterID(), header.name
 	switch {
 	case clusterID == "":
@@ -43,7 +45,8 @@ func (c *Core) acceptHello(header *streamHeader, isGateway bool, hello *pb.Hello
 	isUnused := !isGateway || hello.GetApplied() != 0
 	if canChangeCluster := hello.GetHasNoChunks() && (c.wasRestored() || c.hasPublished() && isUnused); c.namesOtherCluster(hello) && !canChangeCluster {
 		expiresAt := now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()
-		node := foreignNode{name: name, clusterID: nodeprotocol.TruncateMessage(hello.GetClusterId()), expiresAt: expiresAt}
+		node := foreignNode{name: name, clusterID: nodeprotocol.TruncateMessage(hello.GetClusterId()),
+			expiresAt: expiresAt}
 		if header.position != (generation.Position{}) {
 			c.presentForeignPosition(hello.GetClusterId(), header.position, now)
 			c.provenForeignNode = foreignNode{clusterID: hello.GetClusterId(), expiresAt: expiresAt}

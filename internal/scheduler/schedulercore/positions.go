@@ -35,7 +35,8 @@ func (c *Core) GetSignedPosition() []byte {
 // offerPosition returns nil while the state's position is earlier than the one that the stream's node has presented.
 func (c *Core) offerPosition(header *streamHeader) []byte {
 	history := c.state.Catalog().History()
-	if header.position.Sequence > c.state.GetPosition().Sequence && header.position.LineageID == history.GetLineageID() {
+	if header.position.Sequence > c.state.GetPosition().Sequence &&
+		header.position.LineageID == history.GetLineageID() {
 		return nil
 	}
 	return c.GetSignedPosition()

@@ -156,7 +156,8 @@ func (l *leader) explainMissingWorkers() string {
 	case evidence.PermitsPublication():
 		return ""
 	case evidence.RosterSize == 0:
-		return "an administrator, because the archive names no worker, and no scheduler's disk shows that it is current; " +
+		return "an administrator, because the archive names no worker, " +
+			"and no scheduler's disk shows that it is current; " +
 			"start the cluster's workers, and then run 'chunksched recover'"
 	}
 	return fmt.Sprintf("a majority of the workers, and has %d of %d; "+

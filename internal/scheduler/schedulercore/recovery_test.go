@@ -44,7 +44,8 @@ func (h *harness) recoverFromState(restored *placement.State) {
 
 // sealState completes recovery as package recovery does, and continues with the sealed state.
 func (h *harness) sealState(state *placement.State, recovery placement.Recovery) {
-	recovery.SealID, recovery.Now, recovery.ArchivedSequence = rand.Uint64()|1, h.readWallClock(), state.Catalog().Sequence()
+	recovery.SealID, recovery.Now, recovery.ArchivedSequence = rand.Uint64()|1, h.readWallClock(),
+		state.Catalog().Sequence()
 	recovery.Positions = h.core.ListUncoveredPositions(state.ClusterID())
 	require.NoError(h.t, state.Recover(recovery))
 	h.machine, h.proposals = schedulercore.NewMachine(state), nil

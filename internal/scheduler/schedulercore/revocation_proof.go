@@ -30,7 +30,8 @@ func (c *Core) computeProofMAC(clusterID string, proof *pb.ArchiveProof) []byte 
 	const macLength = 16
 	hash := hmac.New(sha256.New, c.config.ProofKey)
 	fmt.Fprintf(hash, "%q %d %d %d %x %d", clusterID,
-		proof.GetEpochStart(), proof.GetSequence(), proof.GetNumber(), proof.GetRevocationsDigest(), proof.GetLossNumbers())
+		proof.GetEpochStart(), proof.GetSequence(), proof.GetNumber(), proof.GetRevocationsDigest(),
+		proof.GetLossNumbers())
 	return hash.Sum(nil)[:macLength]
 }
 
@@ -47,7 +48,8 @@ func (c *Core) buildRevocationProof() *pb.ArchiveProof {
 // verifyRevocations returns the names of a worker's Hello, unless no scheduler of this cluster has issued that list.
 func (c *Core) verifyRevocations(hello *pb.Hello) []string {
 	proof, names := hello.GetArchiveProof(), hello.GetRevokedNodes()
-	if !c.isAuthentic(c.state.ClusterID(), proof) || !bytes.Equal(proof.GetRevocationsDigest(), hashRevocations(names)) {
+	if !c.isAuthentic(c.state.ClusterID(), proof) ||
+		!bytes.Equal(proof.GetRevocationsDigest(), hashRevocations(names)) {
 		return nil
 	}
 	return names
@@ -74,5 +76,6 @@ func (l *leader) repeatRevocations(names []string) {
 
 // awaitsRevocations reports whether running workers may still return the revocations that followed a backup.
 func (l *leader) awaitsRevocations(now time.Duration) bool {
-	return l.state.Catalog().IsRecoveringFromLoss() && len(l.workers.byName) == 0 && now-l.startedAt < l.getFenceTimeout()
+	return l.state.Catalog().IsRecoveringFromLoss() && len(l.workers.byName) == 0 &&
+		now-l.startedAt < l.getFenceTimeout()
 }

@@ -77,7 +77,8 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 			Name: worker.Name(), Operator: worker.Operator(), Spec: worker.Spec(), Status: worker.ToStatus(),
 			Lagging: tracker.isLagging, Applied: tracker.applied, Revoked: c.state.IsRevoked(worker.Name()),
 			UsedBytes: worker.GetOccupiedBytes(), ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: getRetiredBytes(usage),
-			ReplicaCount: countRemainingReplicas(worker, l.state.Catalog().Epoch()), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
+			ReplicaCount:  countRemainingReplicas(worker, l.state.Catalog().Epoch()),
+			DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
 		}
 		info.LagSeconds = c.commitTimes.GetAgeAbove(info.GetApplied(), now).Seconds()
 		if info.Status.Liveness = getObservedLiveness(worker, observed); info.Status.Liveness == placement.Alive {

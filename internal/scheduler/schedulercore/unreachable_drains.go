@@ -16,7 +16,8 @@ import (
 // canEndDrainWithoutInventory reports whether no snapshot from before the recovery
 // is retained, and each chunk that the dead worker may hold has its floor elsewhere.
 func (l *leader) canEndDrainWithoutInventory(step *planner.Step, worker placement.Worker, report *pb.WorkerReport) bool {
-	isWaiting := worker.IsDraining() && worker.Liveness() == placement.Dead && !nodeprotocol.AreRecordsCompleteWithoutInventory(worker.ToStatus(), l.state.Catalog().Epoch())
+	isWaiting := worker.IsDraining() && worker.Liveness() == placement.Dead &&
+		!nodeprotocol.AreRecordsCompleteWithoutInventory(worker.ToStatus(), l.state.Catalog().Epoch())
 	if !isWaiting || report.GetApplied() < worker.LastRemoval() || l.state.IsRestoring() || l.state.IsFormerHistoryRetained(step.ExpiredNumber) {
 		return false
 	}

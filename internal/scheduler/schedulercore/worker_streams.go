@@ -52,7 +52,8 @@ func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.He
 		if earlier := c.findWorkerStream(name); earlier != nil {
 			c.closeStream(earlier.id, catalog.Errorf(catalog.Unavailable, "node %q has opened another stream", name))
 		}
-		c.workers.Add(id, name, &workerStream{streamHeader: header, operator: operator, revokedNames: c.verifyRevocations(hello)})
+		c.workers.Add(id, name, &workerStream{streamHeader: header, operator: operator,
+			revokedNames: c.verifyRevocations(hello)})
 	}
 	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
 	return nil

@@ -97,7 +97,8 @@ func (l livenessListener) ObserveOverdue(worker placement.Worker, isOverdue bool
 
 // IsSilenceExpected holds for a refused worker, and for one that is drained.
 func (l livenessListener) IsSilenceExpected(worker placement.Worker) bool {
-	return l.workers.byName[worker.Name()].isOutdated() || worker.IsDraining() && countRemainingReplicas(worker, l.state.Catalog().Epoch()) == 0
+	return l.workers.byName[worker.Name()].isOutdated() ||
+		worker.IsDraining() && countRemainingReplicas(worker, l.state.Catalog().Epoch()) == 0
 }
 
 func (t *workerTable) markChanged(tracker *workerTracker) {
