@@ -49,6 +49,8 @@ With both rules, and other changes of the same day, seed 1 has:
 | 97% full, 10% lost | 79; 4.3 s | 16,510; 16,593 |
 | 75% full, 30% lost | 7.6; 6.3 s (seed 2: 3.8 s after) | 19,301; 19,370 |
 
+The last case is sensitive to any change of timing: with [spares for appends](append-priority.md), seed 1 has 10.8 s and 19,350 chunks.
+
 **Two attempts failed.**
 
 - In the last case, last copies leave about 20 disks with free space, so parts queue on those. Stopping them at half of the reserve changed no figure of seed 1, because they still take it once no other space is left.
