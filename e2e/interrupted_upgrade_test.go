@@ -17,11 +17,11 @@ func TestRecoveryConvertsNothingUntilTwoThirdsOfTheWorkersAreUpgraded(t *testing
 			c.upgradeRoles(c.dev, "origin")
 			c.upgradeNode(workers[0])
 			c.upgradeNode(workers[1])
-			rebootWith := func(binary string) []*process {
+			rebootWith := func(binary string) {
 				for _, scheduler := range schedulers {
 					scheduler.Command[0] = binary
 				}
-				return c.rebootSchedulers(schedulers, changeDisk)
+				c.rebootSchedulers(schedulers, changeDisk)
 			}
 			rebootWith(binaryPath)
 			waitUntilNotReady(t, *schedulers[0], "of 4 workers are upgraded")

@@ -25,6 +25,7 @@ A position cannot replace these, so deleting them would narrow a guarantee:
 | --- | --- |
 | `checkAddresses` | An undeclared copy has the same history as its source. |
 | `consensus/consent.go` | Schedulers read different archives. |
+| `archive/outdated.go`, `recovery/disk_check.go` | A move left no pointer, so two archives exist, and the recovery must choose before it seals one. |
 | a disk's log that contains the archive | It has revocations that are not yet archived. |
 | `cluster-id`, `cluster_age.go`, `former_cluster.go` | Empty schedulers have a wrong `--archive`, and no history to compare with. |
 
@@ -49,7 +50,6 @@ A position cannot replace these, so deleting them would narrow a guarantee:
 
 - Clients store no position. They compare the cluster ID, as before.
 - The committee compares epochs and digests. Only the model calls `CoversVote` and `Resolve`.
-- `archive/outdated.go` and `recovery/disk_check.go` were not examined for what positions replace.
 - Workers keep their epoch for schedulers of v0.5.0. That code can go with the support for that release.
 
 ## Tests
