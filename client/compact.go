@@ -59,7 +59,8 @@ type CompactOptions struct {
 // the origin. A failure of some chunks does not stop the others.
 func (c *Client) Compact(ctx context.Context, dataset string, options CompactOptions) error {
 	if options.MinAge < 0 || options.ChunkSize < 0 {
-		return fmt.Errorf("MinAge is %s and ChunkSize is %d: expected no negative value", options.MinAge, options.ChunkSize)
+		return fmt.Errorf("MinAge is %s and ChunkSize is %d: expected no negative value",
+			options.MinAge, options.ChunkSize)
 	}
 	k := &compactor{
 		client: c, name: dataset, options: options, reads: semaphore.NewWeighted(maxConcurrentSourceReads),

@@ -111,7 +111,8 @@ func (k *compactor) downloadSources(
 			if err == nil {
 				layouts[index], err = compaction.ReadLayout(file, source.Chunk.Format)
 			}
-			if err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnavailable) && !errors.As(err, new(*RefusalError)) {
+			isTransient := ctx.Err() != nil || errors.Is(err, ErrUnavailable) || errors.As(err, new(*RefusalError))
+			if err != nil && !isTransient {
 				k.excludeVersions(source)
 				return unusableSourceError{fmt.Errorf("version %d: %w", source.Version, err)}
 			}

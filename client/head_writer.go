@@ -96,7 +96,8 @@ func (c *Client) GetWriter(ctx context.Context, dataset, name string) (*pb.Write
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(info.Writers, func(writer *pb.Writer) bool { return writer.Name == name }); index >= 0 {
+	index := slices.IndexFunc(info.Writers, func(writer *pb.Writer) bool { return writer.Name == name })
+	if index >= 0 {
 		return info.Writers[index], nil
 	}
 	return &pb.Writer{
@@ -198,7 +199,8 @@ func (w *HeadWriter) startCall(ctx context.Context, object Object, reorganize bo
 	options := PutOptions{ChangeOptions: ChangeOptions{
 		BasedOn: w.options.BasedOn, AllowEmpty: w.options.AllowEmpty, AllowSchemaChange: w.options.AllowSchemaChange,
 		Writer: w.state.Name, Sequence: call.Sequence, Reorganize: reorganize,
-		FinalizedKey: w.recordChunk(object, reorganize), fingerprint: call.fingerprint, previousFingerprint: previous.fingerprint,
+		FinalizedKey: w.recordChunk(object, reorganize),
+		fingerprint:  call.fingerprint, previousFingerprint: previous.fingerprint,
 	}}
 	go func() {
 		defer w.window.Release(weight)

@@ -2,12 +2,17 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
 // listChunkRanges returns START:END for each visible chunk.
@@ -90,4 +95,48 @@ func TestCompactionMergesTablesAndAddsIndexes(t *testing.T) {
 	w.runCommand("compact events")
 	require.Equal(t, []string{"0:3", "3:5"}, w.listChunkRanges("events"))
 	require.Equal(t, expected, w.runCommand("query events"))
+}
+
+func TestLeaderCountsTheRowsThatACompactionReplaces(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "3", "--gateways", "1")
+	publisher, ctx := w.openDevClient(), t.Context()
+	w.runCommand("dataset create events")
+	w.putChunk(0, 10, 1)
+	w.putChunk(10, 20, 1)
+	w.writeFile("short.jsonl", buildRows(0, 19, 1))
+	w.runCommand("dataset create staging")
+	w.runCommand("chunk put staging short.jsonl --range 0:20 --wait")
+
+	// An import without tables leaves the counts unknown.
+	w.runCommand("dataset create imported --format jsonl")
+	for info, err := range publisher.ListChunks(ctx, "events", nil) {
+		require.NoError(t, err)
+		change, err := publisher.Submit(ctx, "imported", []*pb.ChunkSpec{info.Chunk}, client.ChangeOptions{})
+		require.NoError(t, err)
+		w.runCommand("change status %d --wait", change.Id)
+	}
+	w.runCommand("dataset set imported --finalized-key 20")
+	request := &pb.ChangeRequest{Dataset: "imported", Compaction: true}
+	for info, err := range publisher.ListChunks(ctx, "imported", nil) {
+		require.NoError(t, err)
+		request.ExpectedVersions = append(request.ExpectedVersions, info.Version)
+	}
+	for info, err := range publisher.ListChunks(ctx, "staging", nil) {
+		require.NoError(t, err)
+		info.Chunk.Tables, request.Add = format.SummarizeRows(19), []*pb.ChunkSpec{info.Chunk}
+	}
+	config, err := client.LoadConfig(w.getPath("cluster", "client.yaml"))
+	require.NoError(t, err)
+	transport := &http.Transport{TLSClientConfig: config.SchedulerTLS, ForceAttemptHTTP2: true}
+	defer transport.CloseIdleConnections()
+	service := api.NewSchedulerServiceClient(httpserver.NewConnectClient(&http.Client{Transport: transport}, config.Schedulers[0]))
+	response, err := service.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: request, CallId: "short"})
+	require.NoError(t, err)
+	_, err = publisher.Wait(ctx, response.Change.Id, nil)
+	require.ErrorContains(t, err, "19 rows would replace 20")
+
+	w.runCommand("compact imported")
+	require.Equal(t, []string{"0:20"}, w.listChunkRanges("imported"))
+	require.Equal(t, buildRows(0, 20, 1), w.runCommand("query imported"))
 }

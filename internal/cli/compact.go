@@ -66,8 +66,8 @@ func printCompaction(call invocation, change *pb.Change, isWatching bool) {
 		_ = json.NewEncoder(call.OutOrStdout()).Encode(convertMessage(change))
 	} else if keys := change.Ranges[0]; !call.asJSON {
 		_ = call.print(nil, func(output table) {
-			output.addLine("change %d compacted %s into %d:%d (%s)", change.Id, formatCount(int(change.RemovedCount), "chunk"),
-				keys.Start, keys.End, units.FormatSize(change.AddedBytes))
+			output.addLine("change %d compacted %s into %d:%d (%s)", change.Id,
+				formatCount(int(change.RemovedCount), "chunk"), keys.Start, keys.End, units.FormatSize(change.AddedBytes))
 		})
 	}
 }

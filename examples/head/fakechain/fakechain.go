@@ -95,7 +95,8 @@ func (c *Chain) EncodeBlocks(start, end int64) (lines []byte) {
 		random := c.getBlockRandom(key)
 		hash, parent := random.Uint64(), c.getBlockRandom(key-1).Uint64()
 		for index := range c.config.RowsPerBlock {
-			lines = fmt.Appendf(lines, `{"key":%d,"index":%d,"hash":"%016x","parent":"%016x","address":"0x%02x","value":%d}`+"\n",
+			lines = fmt.Appendf(lines,
+				`{"key":%d,"index":%d,"hash":"%016x","parent":"%016x","address":"0x%02x","value":%d}`+"\n",
 				key, index, hash, parent, random.IntN(addressCount), random.IntN(maxValue))
 		}
 	}

@@ -87,7 +87,8 @@ func (i *Ingester) writeBlocks(
 	rows := i.Chain.EncodeBlocks(start, i.Chain.GetEnd())
 	writer.SetFinalizedKey(i.Chain.GetFinalizedKey())
 	call, err := write(ctx, client.Object{
-		Start: start, End: i.Chain.GetEnd(), Content: bytes.NewReader(rows), Size: int64(len(rows)), Name: "blocks.jsonl",
+		Start: start, End: i.Chain.GetEnd(), Content: bytes.NewReader(rows), Size: int64(len(rows)),
+		Name: "blocks.jsonl",
 	})
 	if err == nil && i.OnCall != nil {
 		i.OnCall(call, start, isReorganization)

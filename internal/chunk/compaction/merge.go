@@ -98,7 +98,9 @@ func Merge(
 ) (*os.File, int64, error) {
 	keyField := cmp.Or(dataset.GetKeyField(), rows.DefaultKeyField)
 	if chunkFormat != format.Zip {
-		return writeTemporaryFile(func(output *os.File) error { return mergeTable(ctx, output, files, chunkFormat, keyField) })
+		return writeTemporaryFile(func(output *os.File) error {
+			return mergeTable(ctx, output, files, chunkFormat, keyField)
+		})
 	}
 	var tables []format.Table
 	sources := map[string][]*io.SectionReader{}

@@ -128,7 +128,8 @@ func requireEqualSchemas(source, merged *io.SectionReader) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(expected)) {
 		if actual[name] != expected[name] {
-			return fmt.Errorf("column %q has the type %s, which a merge would turn into %q", name, expected[name], actual[name])
+			return fmt.Errorf("column %q has the type %s, which a merge would turn into %q",
+				name, expected[name], actual[name])
 		}
 	}
 	return nil
@@ -167,7 +168,8 @@ func listWriterOptions(sources []*parquet.File) []parquet.WriterOption {
 	if groups := first.Metadata().RowGroups; len(groups) > 0 {
 		for _, column := range groups[0].Columns {
 			if column.MetaData.BloomFilterOffset != 0 {
-				filters = append(filters, parquet.SplitBlockFilter(bloomFilterBitsPerRow, column.MetaData.PathInSchema...))
+				path := column.MetaData.PathInSchema
+				filters = append(filters, parquet.SplitBlockFilter(bloomFilterBitsPerRow, path...))
 			}
 		}
 	}

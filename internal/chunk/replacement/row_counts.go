@@ -15,7 +15,8 @@ var ErrRowCount = errors.New("a compaction must keep every row")
 // RequireEqualRowCounts returns an ErrRowCount unless each table has as many rows in added as in removed.
 func RequireEqualRowCounts(added, removed []*pb.ChunkSpec) error {
 	addedCounts, removedCounts := sumRowCounts(added), sumRowCounts(removed)
-	for _, name := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(addedCounts)), maps.Keys(removedCounts)))) {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(addedCounts)), maps.Keys(removedCounts))
+	for _, name := range slices.Sorted(slices.Values(names)) {
 		if addedCounts[name] == removedCounts[name] {
 			continue
 		}

@@ -39,6 +39,8 @@ func newLocalResources() Resources {
 	processorCount := runtime.GOMAXPROCS(0)
 	return Resources{
 		Processors: NewProcessors(2 * processorCount), Budget: new(memorybudget.Budget), MaxCPUTime: math.MaxInt64,
-		RequiredScopes: []memorybudget.Scope{{Description: "a local table", Limit: (processorCount + 1) * MaxJobMemory}},
+		RequiredScopes: []memorybudget.Scope{
+			{Description: "a local table", Limit: (processorCount + 1) * MaxJobMemory},
+		},
 	}
 }

@@ -40,7 +40,8 @@ func (s *Scenario) drawDatasetArrivals() (events []Event) {
 }
 
 func (s *Scenario) drawReorganizations(spec Reorganizations, streamSuffix string) []Event {
-	random, template := s.NewRandom("reorganization depths"+streamSuffix), Event{Action: ReorganizeHead, Dataset: spec.Dataset}
+	random := s.NewRandom("reorganization depths" + streamSuffix)
+	template := Event{Action: ReorganizeHead, Dataset: spec.Dataset}
 	events := s.drawArrivals("reorganizations"+streamSuffix, spec.Rate, template)
 	for index := range events {
 		events[index].Count = min(spec.Depth, int(math.Pow(float64(spec.Depth+1), random.Float64())))

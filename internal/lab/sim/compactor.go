@@ -75,7 +75,8 @@ func (k *compactor) runPass() {
 			convertSeconds(float64(change.Add[0].Size)/compactorRate)
 		leader.runAfter(k.busyUntil-s.now, func() {
 			if outcomes := map[*trackedChange]catalog.Outcome{}; leader == s.log.leader {
-				entries := k.p.resolveChanges(leader.state, []*trackedChange{change}, []*pb.ChangeRequest{request}, outcomes)
+				changes, requests := []*trackedChange{change}, []*pb.ChangeRequest{request}
+				entries := k.p.resolveChanges(leader.state, changes, requests, outcomes)
 				// A pass can overlap the commit of the previous one's last change.
 				if err := outcomes[change].Err; catalog.GetConflict(err) == nil {
 					s.abort(err)
@@ -91,7 +92,8 @@ func (k *compactor) buildChange(sources []catalog.Version) (*trackedChange, *pb.
 	c := k.p.s.checker
 	object := uint64(firstMergedObject + len(c.mergedVersions))
 	merged := scenario.Chunk{
-		Object: object, Content: object, Dataset: k.dataset, Start: sources[0].Start(), End: sources[len(sources)-1].End(),
+		Object: object, Content: object, Dataset: k.dataset,
+		Start: sources[0].Start(), End: sources[len(sources)-1].End(),
 	}
 	var ids []uint64
 	for _, source := range sources {

@@ -85,7 +85,9 @@ func (w *headWriter) sendCalls() {
 }
 
 func (c writerCall) completeRequest(request *pb.ChangeRequest, action scenario.Action) {
-	request.Writer = &pb.WriterCall{Name: writerName, Sequence: c.sequence, Reorganize: action == scenario.ReorganizeHead}
+	request.Writer = &pb.WriterCall{
+		Name: writerName, Sequence: c.sequence, Reorganize: action == scenario.ReorganizeHead,
+	}
 	request.IdempotencyKey, request.BasedOn, request.FinalizedKey = "", nil, &c.finalizedKey
 }
 
@@ -114,7 +116,8 @@ func (w *headWriter) commitBatch() {
 	var requests []*pb.ChangeRequest
 	for sequence := current.GetNextSequence(w.name, writerName); w.waiting[sequence].call != nil; sequence++ {
 		attempt := w.waiting[sequence]
-		if _, err := current.ResolveChange(attempt.request, publisherName, leader.state.Number()); catalog.IsDeferral(err) {
+		_, err := current.ResolveChange(attempt.request, publisherName, leader.state.Number())
+		if catalog.IsDeferral(err) {
 			break
 		}
 		changes, requests = append(changes, attempt.call.changes[0]), append(requests, attempt.request)

@@ -29,7 +29,8 @@ func (r *resolver) resolveCompaction(requested contents) (Change, error) {
 	keys := requested.adds[0].getKeys()
 	change := Change{&changeRow{
 		dataset: r.dataset, state: pb.ChangeState_CHANGE_STATE_PENDING, priority: request.GetPriority(),
-		isCompaction: true, newObjects: request.GetNewObjects(), requestedKeys: keySet{keys}, unstampedKeys: keySet{keys},
+		isCompaction: true, newObjects: request.GetNewObjects(),
+		requestedKeys: keySet{keys}, unstampedKeys: keySet{keys},
 		adds: requested.adds, removes: slices.Collect(r.dataset.iterateVisible(keys)),
 	}}
 	r.work += len(change.removes)
@@ -42,10 +43,11 @@ func (r *resolver) resolveCompaction(requested contents) (Change, error) {
 	switch actual := slices.Sorted(slices.Values(listIDs(change.removes))); {
 	case !slices.Equal(actual, slices.Sorted(slices.Values(request.GetExpectedVersions()))):
 		conflict.Kind = pb.ConflictKind_CONFLICT_KIND_UNEXPECTED_VERSIONS
-		return Change{}, r.newConflict(conflict, "the chunks of keys %s of dataset %q are not expected_versions"+noEffectText,
-			keys, r.dataset.name)
+		return Change{}, r.newConflict(conflict,
+			"the chunks of keys %s of dataset %q are not expected_versions"+noEffectText, keys, r.dataset.name)
 	case !slices.Equal(newKeySet(nil, change.removes), change.requestedKeys):
-		return Change{}, Errorf(Invalid, "the compacted chunks must touch each other, and have exactly the keys %s", keys)
+		return Change{}, Errorf(Invalid,
+			"the compacted chunks must touch each other, and have exactly the keys %s", keys)
 	case !r.dataset.findTwin(change.adds[0]).IsZero():
 		return Change{}, Errorf(Invalid, "the compaction of chunk %s has the same bytes", keys)
 	case !r.dataset.isFinal(keys.end - 1):
@@ -120,7 +122,8 @@ func (c *Catalog) FindCorrection(version Version) *pb.Change {
 	if !found || entry.isAppend {
 		return nil
 	}
-	if status := entry.decodeStatus(); status.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE && status.GetRemovedCount() > 0 {
+	status := entry.decodeStatus()
+	if status.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE && status.GetRemovedCount() > 0 {
 		return status
 	}
 	return nil

@@ -95,7 +95,8 @@ func (c *Catalog) findWriterRepetition(request *pb.ChangeRequest) (*pb.Change, e
 	case earlier.requestHash != receipt.GetRequestHash():
 		return nil, c.newSequenceConflict(request, "was used for change %d, which has other contents", earlier.change)
 	case dataset.IsZero() || earlier.change <= max(dataset.previousDeletion, dataset.deletedBy):
-		return nil, c.newSequenceConflict(request, "was used for change %d, before its dataset was deleted", earlier.change)
+		return nil, c.newSequenceConflict(request,
+			"was used for change %d, before its dataset was deleted", earlier.change)
 	default:
 		return c.GetChange(earlier.change)
 	}
@@ -115,7 +116,8 @@ func (r *resolver) resolveWriterCall(requested contents, author string) (resolut
 		// Only the state after its predecessors can refuse it, or show that it changes nothing.
 		if resolution.Effect == nil || resolution.Change.GetUnchanged() {
 			return Resolution{Work: r.work}, &Error{Code: Unavailable, isDeferral: true, Message: fmt.Sprintf(
-				"sequence %d of writer %q waits for sequence %d", call.GetSequence(), call.GetName(), writer.GetNextSequence())}
+				"sequence %d of writer %q waits for sequence %d",
+				call.GetSequence(), call.GetName(), writer.GetNextSequence())}
 		}
 		return resolution, err
 	}
@@ -162,7 +164,8 @@ func (r *resolver) checkContinuation(writer *pb.Writer, keys keySet) error {
 	followsLastCall := followsFingerprint(call, writer)
 	switch {
 	case writer.GetNextSequence() == 1 && len(r.catalog.listStoredWriters(r.dataset.name)) >= maxWriters:
-		return Errorf(Conflict, "dataset %q has its limit of %d writers: use one of their names", r.dataset.name, maxWriters)
+		return Errorf(Conflict, "dataset %q has its limit of %d writers: use one of their names",
+			r.dataset.name, maxWriters)
 	case stop != nil && !(followsLastCall && r.resumesWriter(stop, keys)):
 		return r.catalog.newSequenceConflict(r.request, "would leave a hole, because %s", stop.GetReason())
 	case !followsLastCall:

@@ -214,7 +214,9 @@ func (c *Catalog) stopWriter(change Change, outcome *pb.Change) {
 	reason := fmt.Sprintf("sequence %d (change %d) did not become visible: %s",
 		change.writer.GetSequence(), change.id, outcome.GetError())
 	for _, successor := range change.listSuccessors() {
-		c.discardChange(successor, &pb.Change{State: pb.ChangeState_CHANGE_STATE_FAILED, Error: "its writer's " + reason})
+		c.discardChange(successor, &pb.Change{
+			State: pb.ChangeState_CHANGE_STATE_FAILED, Error: "its writer's " + reason,
+		})
 	}
 	resumeKey, remedy := change.requestedKeys[0].start, "write key %d again"
 	if change.writer.GetReorganize() {
@@ -301,7 +303,8 @@ func decodeWriterRanges(messages []*pb.WriterRange) (ranges []writerRange) {
 
 // checkWriterOrder is the part of CheckInvariants for a pending change.
 func (c *Catalog) checkWriterOrder(change Change) error {
-	if change.writer != nil && change.writer.GetSequence() >= c.GetNextSequence(change.dataset.name, change.writer.GetName()) {
+	if call := change.writer; call != nil &&
+		call.GetSequence() >= c.GetNextSequence(change.dataset.name, call.GetName()) {
 		return fmt.Errorf("its sequence %d is not below its writer's next one", change.writer.GetSequence())
 	}
 	if change.IsDecisionInForce() && change.awaitsPredecessor() {

@@ -30,7 +30,7 @@ func describeWaitForPredecessor(change placement.Change) string {
 	return fmt.Sprintf("waiting for change %d, which its writer submitted before it", change.Predecessor().ID())
 }
 
-// hasPostponedPredecessor also holds while one that was suspended for lack of space tries again, so that it tries alone.
+// hasPostponedPredecessor also holds while one that was suspended for lack of space tries again, alone.
 func (t *changeTracker) hasPostponedPredecessor(change placement.Change) bool {
 	predecessor := t.findTask(change.Predecessor())
 	if predecessor != nil && predecessor.isStarted {
@@ -44,7 +44,10 @@ func (t *changeTracker) suspendSuccessors(change placement.Change) {
 	if t.hasPostponedPredecessor(change) {
 		return
 	}
-	for next := t.findTask(change.Successor()); next != nil && !t.Step.IsFull(); next = t.findTask(next.change.Successor()) {
+	for next := t.findTask(change.Successor()); next != nil; next = t.findTask(next.change.Successor()) {
+		if t.Step.IsFull() {
+			return
+		}
 		if t.VisitsLeft--; next.isStarted {
 			t.suspendChange(next, describeWaitForPredecessor(next.change))
 		} else if next.waitingReason == "" {

@@ -93,7 +93,9 @@ func (s *Submitter) serveWriterQueue(ctx context.Context, name writerName, queue
 			return
 		}
 		s.writerQueues.mutex.Unlock()
-		slices.SortStableFunc(waiting, func(a, b *queuedCall) int { return cmp.Compare(a.getSequence(), b.getSequence()) })
+		slices.SortStableFunc(waiting, func(a, b *queuedCall) int {
+			return cmp.Compare(a.getSequence(), b.getSequence())
+		})
 
 		view := s.driver.Lock()
 		batch, progress, err := selectWriterBatch(view, name, waiting), view.WatchProgress(), error(nil)
@@ -129,7 +131,8 @@ func selectWriterBatch(view driver.View, name writerName, waiting []*queuedCall)
 		switch {
 		case call.getSequence() != next:
 		case next == firstUnused:
-			_, err := current.ResolveParsedChange(catalog.ParseChange(call.request), call.caller.Name, view.State.Number())
+			parsed := catalog.ParseChange(call.request)
+			_, err := current.ResolveParsedChange(parsed, call.caller.Name, view.State.Number())
 			if isReady = !catalog.IsDeferral(err); err == nil {
 				next++
 			}
