@@ -68,11 +68,11 @@ The real runs shared 32 cores, at the load that is given, so they are upper boun
 | its corrections, most of which await an append of their chunk | 2.43; 2.97 | 2.16; 2.50 | 2.0 |
 | the test bed's fleet in the simulator, 200 a second | 1.15; 1.64 | 0.96; 0.99 | |
 | the same at one site | 0.51; 0.61 | 0.33; 0.37 | 0.3 |
-| `testbed throughput`, 200 a second | 1.30; 1.52, at a load of 5 to 100 | 1.17; 1.36 at 57, before the previous section; 1.10; 1.46 at 170, before the pacing | 1.0 |
+| `testbed throughput`, 200 a second | 1.30; 1.52, at a load of 5 to 100 | 1.16; 1.77 in the first 10 s, and 1.11; 1.23 in the next, at 140 to 280. Earlier builds gave 1.17; 1.36 at 57, and 1.76; 2.32 at 290 | 1.0 |
 | `testbed append --elect scheduler-3`, median; worst | 6.0 in v0.5.0 | 1.00; 1.04, at a load of 114 | 1.0; 1.3 |
 | `unattested-burst.yaml`, the other corrections | 1.7; 4.4 | 1.7; 3.9 | 4 |
 
-The simulator's median under load is 13% below the real one.
+The simulator's median under load is 14% below the real one.
 
 With 2,000 submissions a second by URL for 8 s, at one site and a load of 180, all were served within 4.8 s, which is about 1,300 a second. The leader used 0.6 ms of processor time for each, and no function had over a tenth of it. The capacity of an idle machine is not measured.
 
