@@ -66,12 +66,14 @@ a call was due until a follower in Asia has its rows.
 
 | load | append: p50, p99 | reorganization: p50, p99 |
 | --- | --- | --- |
+| 80 to 160 | 1.24, 3.82 s | 4.07, 5.52 s |
 | 120 to 170 | 1.10, 3.53 s | 3.71, 4.94 s |
 | 170 to 260 | 2.28, 6.59 s | 6.68, 7.95 s |
 
-Both targets, 1.3 and 2 s at p99, are missed at these loads. In the first row, an append's own timeline had its release at 1.01 s at the median, so the stream adds
-little. A reorganization of 2 MB is too large to travel with its call. In the second row its timeline started about 3 s late, after the upload, and its download
-took 2.0 s against an append's 0.4 s. The writer's later appends wait for it, which sets their p99.
+Both targets, 1.3 and 2 s at p99, are missed at these loads. A run at a load above 600 took over a minute for each append, and says nothing.
+In the first row, sampled timelines had an append's release at 1.36 s at the median, so the time is spent before the gateways; the stream's own share was
+not measured. A reorganization of 2 MB is too large to travel with its call. Its timeline ends at 2.5 s, so about 1.5 s precede it, presumably the upload,
+and its download takes 1.8 s against an append's 0.3 s. The writer's later appends wait for it, which should set their p99.
 
 ## What remains
 
