@@ -30,8 +30,12 @@ That machine had 32 cores and a load of 50 to 230, and equal work took up to 1.6
 | --- | --- | --- | --- |
 | first version | 5.4 to 6.0 s | 3.4 to 3.7 s | 20.6 to 21.4 s |
 | one ASCII check for each page, and a short path for flat columns; the next window of each column is read in advance | 3.9 to 4.4 s | 2.3 to 3.6 s | 3.8, 4.2 and 11.1 s |
+| two windows in advance; the next page is decompressed in parallel | 5.9 to 6.6 s | 2.7 to 2.9 s | 3.6, 3.9 and 9.1 s |
 
-Without sockets, the first half of that step took the scan from 5.1 to 2.8 CPU seconds. In virtual time, two prefetched windows take 50 MB in two columns from 17 round trips to at most 9.
+The aim, 2.1 s, is missed. The slowest run of each row at 80 ms was the first at that distance. The noise hides what the last step gains or costs.
+At a load above 250, runs took up to 11 s, and one 60 s.
+
+Without sockets, the first half of the second step took the scan from 5.1 to 2.8 CPU seconds. In virtual time, two prefetched windows take 50 MB in two columns from 17 round trips to at most 9.
 
 ## Where the time goes
 

@@ -78,7 +78,7 @@ A default page has 20,000 rows or 1 MB, and a rare contract's 7.5 rows are in as
 | a worker caches footers and the locations of pages | 22 ms |
 | it also caches the rows of each key | 17 ms |
 
-Three holders then served 600 to 670 queries/s with 11 to 12 cores, at 18 ms each and a load of 140 to 170. At a load of 300 they got 2.6 cores, and served 110 to 120.
+Three holders then served 600 to 670 queries/s with 11 to 12 cores, at 18 ms each and a load of 140 to 170. At a load of 230 to 330 they got 2.6 to 8 cores, took 23 to 27 ms, and served 110 to 310.
 70% of the rest is zstd, about half a page of five columns for each row. Only smaller pages reduce that.
 A worker estimates the blocks from the row's position, and decodes the whole page if that falls short. Snappy pages are always decoded whole.
 
@@ -87,7 +87,7 @@ Rejected by calculation: storing rare values' rows in the index, or their ordina
 ## The builder
 
 Hashing values from their columns instead of the rows' JSON, a radix sort, and gathering rows in blocks took three indexes from 19.9 to 13.1 CPU seconds in consecutive runs,
-with the same bytes. A quarter of the rest is SHA-256. `chunk put` on eight processors takes 2.3 s more with them at a load of 110, and 6.6 s more at 280.
+with the same bytes. A quarter of the rest is SHA-256. `chunk put` on eight processors takes 2.3, 3.3 and 5.0 s more with them at loads of 70 to 110, and 6.6 s more at 280.
 
 ## Reading ahead in order
 
