@@ -1,6 +1,6 @@
 # Generations and positions
 
-Package `internal/protocol/generation` has the rules, and `archivemodel` executes them. [snapshot-numbers.md](snapshot-numbers.md) says how the product uses them.
+Package `internal/protocol/generation` has the rules, and `archivemodel` executes them. [snapshot-numbers.md](snapshot-numbers.md) and [positions.md](positions.md) say how the product uses them.
 
 ## Problem
 
@@ -56,7 +56,7 @@ The general form: a leader can be set back to any state in which it may still wi
 
 - The rate was first bounded by the wall clock, like the start of a lineage. A clock that is set back by a day would then stop changes for a day. It now uses committed monotonic time since the last seal.
 - An anchor that each backup carries would save numbers. But a fill from a newer backup would then start below one from an older backup. So a cluster has one anchor, and an accepted loss is impossible 13.6 years after it.
-- For that reason an ordinary seal takes the next generation, and does not jump to the bound, as v0.5.0's epochs do. Only a seal that an administrator lets pass without its workers jumps.
+- For that reason an ordinary seal was to take the next generation. But two recoveries from one archive would then share numbers, so every seal jumps to the bound.
 - One search reported a blocked change, which was a lease of an abandoned branch that the model never let expire.
 
 ## The first 16 known issues of v0.5.0

@@ -126,6 +126,10 @@ func (l *leader) tick(now time.Duration) {
 	l.lastTickAt = now
 	l.expireSources(now)
 	l.renewFormerIntervalNodes(now)
+	// Otherwise the first workers could vote only if the archive outlasted the next periodic barrier.
+	if count := l.liveness.CountWorkers(placement.Alive); count > 0 && count >= 2*len(l.getRoster()) {
+		l.updateRoster(now)
+	}
 	l.sendDueArchiveRequest(now)
 	l.updateWitnessedSequence(now)
 	l.recordAwaitedPhases(now)
