@@ -97,7 +97,8 @@ func (t *changeTracker) addVersions(firstID uint64, chunks []scenario.Chunk) {
 		t.versions, t.firstIDs = [][]submittedVersion{nil}, []uint64{0}
 	}
 	epoch := t.findEpoch(firstID)
-	if firstID-t.firstIDs[epoch] >= generation.SealIDGap {
+	// A seal adds its gap to the last archived ID, which can be below the first one of the former epoch.
+	if firstID-t.firstIDs[epoch] >= generation.SealIDGap/2 {
 		t.versions, t.firstIDs, epoch = append(t.versions, nil), append(t.firstIDs, firstID), len(t.firstIDs)
 	}
 	first := int(firstID - t.firstIDs[epoch])
