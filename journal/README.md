@@ -21,6 +21,10 @@ Each file records one decision: the problem, the options with their numbers, and
 - [put-latency](put-latency.md): `chunk put` overlaps its first requests, and does not wait for the archive before an upload.
 - [holder-checks](holder-checks.md): holders confirm a part's SHA-256 state and row counts, so schedulers read no data.
 - [small-changes](small-changes.md): a small append's phases on three continents, and the waits that were removed.
+- [small-changes-under-load](small-changes-under-load.md): where a loaded append waited; partial cycles, overlapping archive writes, and Raft's pacing.
+- [part-download-phases](part-download-phases.md): a part's download by site, and the receive window that doubled it.
+- [writers](writers.md): the order of a writer's calls, its failures and restarts, and the tiers of compaction.
+- [null-columns](null-columns.md): why the publisher's client gives a column of nulls its type.
 
 ## Visibility, retention and staleness
 
@@ -47,6 +51,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [inventories](inventories.md): a recovery looks up inventories in batches, which records 45 million replicas in two minutes.
 - [generations](generations.md): the rules of generations and positions, their model, and why a publication needs its own commit.
 - [snapshot-numbers](snapshot-numbers.md): generations in the product, what sparse numbers broke, and the cost of publishing in order.
+- [positions](positions.md): one rule for lost history in the product, what it could not replace, and the faults that remain.
 - [cluster-identity](cluster-identity.md): a cluster is its CA and its copy ID.
 
 ## Scheduler state and upgrades
@@ -144,6 +149,11 @@ Each file records one decision: the problem, the options with their numbers, and
 - [compression](compression.md): answers above 16 KiB are compressed at the fastest level, unless queries are queued.
 - [block-cache](block-cache.md): the cache of verified blocks, shared fetches, and `--memory-limit`.
 - [indexes](indexes.md): the index format, workers' scans and their check.
+- [arrow](arrow.md): typed rows, the Arrow stream's framing, and its speed.
+- [hot-blocks](hot-blocks.md): fetching a hot block through an owning gateway, against extra replicas alone.
+- [spread-reads](spread-reads.md): dividing a large read among its replicas.
+- [starved-gateways](starved-gateways.md): why a gateway on a tenth of a core collapsed, and how it detects that state.
+- [followed-streams](followed-streams.md): cursors, batches, gaps, shared scans and slow followers.
 - [lasting-connections](lasting-connections.md): BBR, idle timeouts and warming.
 - [replica-finish-time](replica-finish-time.md): the choice of a replica for a large read.
 
@@ -181,6 +191,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [simulating-the-target](simulating-the-target.md): where the simulator spends its time at 6.5 million chunks.
 - [open-findings-of-v0.6.0](open-findings-of-v0.6.0.md): failing seeds and findings that have no fix yet.
 - [full-size-baseline](full-size-baseline.md): v0.5.0 with 2,016 workers and 300 gateways on three continents.
+- [full-size-run](full-size-run.md): the same fleet with the new path of a change, through a failure and at 125,000 queries a second.
 
 ## Reviews
 

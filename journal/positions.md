@@ -37,7 +37,7 @@ A position cannot replace these, so deleting them would narrow a guarantee:
 
 ## Faults that remain
 
-[failures.md](../docs/failures.md) now excludes the first three from the fault model. The fourth needs the loss of the archive with two disks, which it has always excluded. All remain known issues.
+[failures.md](../docs/failures.md) now excludes the first and the third from the fault model. The second stays within it, because v0.5.0 did not list it. The fourth needs the loss of the archive with two disks, which it has always excluded. All remain known issues.
 
 | fault | harmless history with the same inputs |
 | --- | --- |
