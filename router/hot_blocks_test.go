@@ -260,3 +260,18 @@ func TestOwnerServesVersionThatItsSnapshotLacks(t *testing.T) {
 	assert.EqualValues(t, 1, r.getCounter("cache_owner_fetches_total", "succeeded"))
 	assert.EqualValues(t, 1, owner.getCounter("read_attempts_total", "first"))
 }
+
+// The list of owners follows a revocation only with a later heartbeat, and workers refuse the owner's reads until then.
+func TestRevokedOwnerGetsNoRequest(t *testing.T) {
+	routers, _ := startSite(t, withoutTimeouts, 1)
+	r := routers[0]
+	announceOwners(routers, r.cluster.ServeAsOwner("owner", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		t.Error("the revoked owner has received a request")
+	})))
+	r.cluster.Publish(&pb.SnapshotDelta{
+		Settings: r.cluster.Snapshot().Settings().ToProto(), RevokedNodes: []string{"owner"},
+	})
+	r.cluster.PutChunks(0, 5000)
+	r.assertRows(true, firstKey, endKey)
+	assert.Zero(t, r.CountOwners())
+}

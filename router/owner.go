@@ -59,6 +59,7 @@ func (r *Router) startSharing(ctx context.Context, credentials *pki.Credentials,
 		Local: server, LocalAddress: r.sharing.address, Site: r.config.Site,
 		GetTLS:               func(name string) *tls.Config { return credentials.ClientTLS(pki.RoleGateway, name) },
 		GetHeartbeatInterval: func() time.Duration { return r.selector.Snapshot().Settings().HeartbeatInterval },
+		IsRevoked:            func(name string) bool { return r.selector.Snapshot().IsRevoked(name) },
 	}))
 	tasks.Go(func() {
 		config := httpserver.Config{

@@ -53,6 +53,8 @@ type ClientConfig struct {
 	// GetTLS returns the configuration for the gateway with the name.
 	GetTLS               func(name string) *tls.Config
 	GetHeartbeatInterval func() time.Duration
+	// IsRevoked excludes an owner at once. The list of owners drops it only with a later heartbeat.
+	IsRevoked func(name string) bool
 }
 
 // Client keeps a connection to each owner of its site. No fetch waits for a dial, so an unreachable owner costs
@@ -172,7 +174,7 @@ func (c *Client) dialOwner(ctx context.Context, o *owner) (*http.ClientConn, err
 // CountOwners returns the number of owners that a fetch can use. It is zero for a gateway that is alone in its site.
 func (c *Client) CountOwners() (count int) {
 	for _, o := range *c.owners.Load() {
-		if o.connection.Load() != nil || o.isLocal && c.hasOthers.Load() {
+		if (o.connection.Load() != nil || o.isLocal && c.hasOthers.Load()) && !c.config.IsRevoked(o.name) {
 			count++
 		}
 	}
@@ -185,7 +187,7 @@ func (c *Client) chooseOwner(key Key) (chosen *owner, connection *http.ClientCon
 	input := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, key.Version), uint64(key.From))
 	for _, o := range *c.owners.Load() {
 		current, rank := o.connection.Load(), xxhash.Sum64(append(input, o.address...))
-		if (current != nil || o.isLocal) && rank >= bestRank {
+		if (current != nil || o.isLocal) && rank >= bestRank && !c.config.IsRevoked(o.name) {
 			chosen, connection, bestRank = o, current, rank
 		}
 	}
