@@ -34,13 +34,18 @@ func TestAnswersShareTheUplinks(t *testing.T) {
 }
 
 func TestEachSiteFetchesTheNewestChunksOnce(t *testing.T) {
-	result := runOnThreeUplinks(t, `
+	const workload = `
 appends: {rate: 0.3/s}
-queries: {rate: 1000/s, mix: [{share: 1, response_size: 100kB, newest: 2}]}`)
+queries: {rate: 1000/s, mix: [{share: 1, response_size: 100kB, newest: 2}]}`
+	result := runOnThreeUplinks(t, workload)
 	// The queries ask for 100 MB/s, and the four gateways of the one site fetch 0.3 MB/s together.
 	assert.InDelta(t, 0.3/3, result.MaxUplinkUse, 0.01)
 	assert.Greater(t, result.Queries.Total, int64(50_000))
 	assert.Zero(t, result.Queries.Failed)
+
+	result = runOnThreeUplinks(t, workload+`
+sites: [{name: east, share: 1, round_trip: {west: 1ms}}, {name: west, share: 1}]`)
+	assert.InDelta(t, 0.3, result.MaxUplinkUse, 0.01, "each site fetches 0.3 MB/s, and one has a single worker")
 }
 
 func TestProviderFailsAsAWhole(t *testing.T) {

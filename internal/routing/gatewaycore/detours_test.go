@@ -44,8 +44,9 @@ func TestRelayedReplicaIsAvoidedOnlyIfItIsSlower(t *testing.T) {
 		delta.Workers = append(delta.Workers, worker)
 	}
 	fleet, _ := advanceSnapshot(t, buildFleet(t, 3, 1), delta)
+	var selector *gatewaycore.Selector
 	countDirectReads := func(relayDelay time.Duration) (count int) {
-		selector := gatewaycore.NewSelector(fleet, "")
+		selector = gatewaycore.NewSelector(fleet, "")
 		for seed := range uint64(300) {
 			read := startRead(selector, fleet, seed, time.Duration(seed)*time.Second/10)
 			if read.now += 10 * time.Millisecond; read.attempts[0].worker.IsRelayed() {
@@ -59,6 +60,22 @@ func TestRelayedReplicaIsAvoidedOnlyIfItIsSlower(t *testing.T) {
 	}
 	assert.InDelta(t, 100, countDirectReads(0), 30)
 	assert.Greater(t, countDirectReads(70*time.Millisecond), 200)
+
+	// The selector has measured the slower relay. Reads that are not cancelled stay pending.
+	countDirectStarts := func(isCancelled bool) (count int) {
+		for seed := range uint64(200) {
+			read := startRead(selector, fleet, seed, 30*time.Second)
+			if !read.attempts[0].worker.IsRelayed() {
+				count++
+			}
+			if isCancelled {
+				read.Cancel()
+			}
+		}
+		return count
+	}
+	assert.Greater(t, countDirectStarts(true), 185)
+	assert.Less(t, countDirectStarts(false), 170, "relayed replicas take reads from a busy direct one")
 }
 
 func TestForwardersOfThirdSitesComeFirst(t *testing.T) {
