@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -217,6 +218,11 @@ func (w *HeadWriter) sendCall(object Object, options PutOptions, previous *HeadC
 	for {
 		isFirstInLine := previous.isDone()
 		change, err := w.client.Put(w.ctx, w.state.Dataset, object, options)
+		if w.ctx.Err() == nil && (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrConflict) && !isFirstInLine) {
+			// Waiting for previous would leave one call in flight, and each new call would time out behind the others.
+			ctxtime.Sleep(w.ctx, maxBackoff)
+			continue
+		}
 		<-previous.done
 		if err == nil && change.SupersededBy == 0 {
 			err = CheckOutcome(change)
@@ -226,7 +232,7 @@ func (w *HeadWriter) sendCall(object Object, options PutOptions, previous *HeadC
 			return nil, cmp.Or(previous.err, context.Cause(w.ctx))
 		case err == nil:
 			return change, nil
-		case isFirstInLine && !errors.Is(err, ErrUnavailable):
+		case isFirstInLine:
 			// Any earlier refusal may have been for the delay of the preceding call.
 			return nil, fmt.Errorf("chunk %d:%d: %w", object.Start, object.End, err)
 		}

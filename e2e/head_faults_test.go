@@ -328,3 +328,40 @@ func TestRestoreStopsAHeadWriterBeforeItLeavesAHole(t *testing.T) {
 	require.NoError(t, appendKeys(writer, 5, 15))
 	require.Equal(t, buildRows(0, 15, 1), w.runCommand("query events"))
 }
+
+// observedReader calls onRead before each read from its start.
+type observedReader struct {
+	*bytes.Reader
+	onRead func()
+}
+
+func (r observedReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset == 0 {
+		r.onRead()
+	}
+	return r.Reader.ReadAt(buffer, offset)
+}
+
+func TestCallsBehindAStalledOneStayInFlight(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "3", "--gateways", "1")
+	w.runCommand("dataset create events")
+	writer, err := w.openDevClient().OpenHeadWriter(t.Context(), "events", "node", client.HeadWriterOptions{})
+	require.NoError(t, err)
+	t.Cleanup(writer.Close)
+	stall, endStall := context.WithCancel(t.Context())
+	defer endStall()
+	var attemptCount atomic.Int64
+	for key, onRead := range []func(){func() { <-stall.Done() }, func() {}, func() { attemptCount.Add(1) }} {
+		rows := []byte(buildRows(key, key+1, 1))
+		object := newRowsObject(int64(key), int64(key+1), rows)
+		object.Content = observedReader{bytes.NewReader(rows), onRead}
+		_, err := writer.Append(t.Context(), object)
+		require.NoError(t, err)
+	}
+	waitUntil(t, "the last call is sent again after the leader's timeout", func() bool { return attemptCount.Load() > 1 })
+	endStall()
+	_, err = writer.Flush(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, buildRows(0, 3, 1), w.runCommand("query events"))
+}

@@ -34,6 +34,8 @@ Only the state after its predecessors may refuse a call, so any early refusal be
   ranges that each writer decided last, which is one range unless corrections cut it. Dropping one only refuses.
 - **A reorganization cannot split a chunk,** and its own chunk has several blocks. `HeadWriter` therefore rounds the
   finalized key down to a chunk's start. The leader does not round, so that a key that was set can be read back.
+- **A call that timed out behind another is sent again at once.** It first waited for its predecessor's answer. One
+  stall of 10 s then left a single call in flight for ever: a run fell from 200 to 4 appends a second.
 - The planner reviews all chunks of a dataset whose definition changes. A finalized key bypasses that.
 
 `TestRandomClustersWithAHead` found a deadlock in its first seed: on a full fleet, later changes took the space that

@@ -177,7 +177,7 @@ func listWriterOptions(sources []*parquet.File) []parquet.WriterOption {
 }
 
 // copyRows passes each value with its levels. It does not use parquet.CopyRows, which converts between two schemas.
-func copyRows(writer *parquet.Writer, group parquet.RowGroup) error {
+func copyRows(writer parquet.RowWriter, group parquet.RowGroup) error {
 	reader := group.Rows()
 	defer reader.Close()
 	batch := make([]parquet.Row, min(max(group.NumRows(), 0), rowsPerBatch))

@@ -166,7 +166,7 @@ func (r *resolver) checkContinuation(writer *pb.Writer, keys keySet) error {
 	case writer.GetNextSequence() == 1 && len(r.catalog.listStoredWriters(r.dataset.name)) >= maxWriters:
 		return Errorf(Conflict, "dataset %q has its limit of %d writers: use one of their names",
 			r.dataset.name, maxWriters)
-	case stop != nil && !(followsLastCall && r.resumesWriter(stop, keys)):
+	case stop != nil && (!followsLastCall || !r.resumesWriter(stop, keys)):
 		return r.catalog.newSequenceConflict(r.request, "would leave a hole, because %s", stop.GetReason())
 	case !followsLastCall:
 		return r.catalog.newSequenceConflict(r.request,
