@@ -20,7 +20,7 @@ import (
 
 const (
 	// A segment ends at the first key after segmentSize bytes or segmentInterval.
-	segmentSize, segmentInterval = 2 << 20, time.Second
+	segmentSize = 2 << 20
 	// maxScannedChunkCount bounds the work before a scan's first row.
 	maxScannedChunkCount = 4096
 	// A scan that is one segment ahead of all followers ends after idleScanTimeout.
@@ -31,6 +31,9 @@ const (
 	// share the cached blocks of a new chunk, but each would send its own request for an index.
 	maxUnindexedChunkCount, maxUnindexedChunkSize = 1024, 8 << 20
 )
+
+// segmentInterval is a variable for the tests, which expect whole batches on a slow machine too.
+var segmentInterval = time.Second
 
 var errScanSuperseded = newProblem(codeChunkUnavailable, "no replica serves a chunk that has been replaced")
 

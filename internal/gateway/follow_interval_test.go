@@ -1,0 +1,5 @@
+package gateway
+
+import "time"
+
+func init() { segmentInterval = time.Minute }
