@@ -123,10 +123,51 @@ func TestLayoutTellsColumnOrdersApart(t *testing.T) {
 	require.NotEqual(t, layout, readLayout(formattest.EncodeParquet(t, []struct{ A, B *int64 }{{}})))
 }
 
-func TestOtherReadersFindTheSameRowsInMergedParquet(t *testing.T) {
+func requirePythonReaders(t *testing.T) {
+	t.Helper()
 	if exec.Command("python3", "-c", "import duckdb, polars, pyarrow").Run() != nil {
 		testenv.SkipUnlessRequired(t, "python3 with duckdb, polars and pyarrow is not on PATH")
 	}
+}
+
+func TestMergeKeepsTheTypesOfTheArrowSchema(t *testing.T) {
+	requirePythonReaders(t)
+	directory := t.TempDir()
+	output, err := exec.Command("python3", "testdata/arrow_types.py", "write", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	// Zero means that the two files must have different layouts.
+	for name, expectedGroupCount := range map[string]int{
+		"time-zone": 0, "list-size": 0, "different-enums": 0, "wide-dictionary": 1,
+		"narrow-dictionary": 2, "nested-dictionary": 2, "ordered-dictionary": 2, "equal-enums": 2,
+	} {
+		t.Run(name, func(t *testing.T) {
+			var sources [2]string
+			var layouts [2]uint64
+			for index, suffix := range []string{".0", ".1"} {
+				source, err := os.ReadFile(filepath.Join(directory, name+suffix))
+				require.NoError(t, err)
+				sources[index] = string(source)
+				layouts[index], err = ReadLayout(openText(sources[index]), format.Parquet)
+				require.NoError(t, err)
+			}
+			if expectedGroupCount == 0 {
+				require.NotEqual(t, layouts[0], layouts[1])
+				return
+			}
+			require.Equal(t, layouts[0], layouts[1])
+			merged := mergeTexts(t, format.Parquet, nil, sources[:]...)
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name+".merged"), []byte(merged), 0o600))
+			opened, err := openParquet(openText(merged))
+			require.NoError(t, err)
+			require.Len(t, opened.RowGroups(), expectedGroupCount)
+		})
+	}
+	output, err = exec.Command("python3", "testdata/arrow_types.py", "check", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestOtherReadersFindTheSameRowsInMergedParquet(t *testing.T) {
+	requirePythonReaders(t)
 	directory := t.TempDir()
 	// With this seed, the library decodes a column of duckdb-v2.parquet to other values.
 	output, err := exec.Command("python3", "../scan/testdata/write_cases.py", directory, "2").CombinedOutput()

@@ -18,15 +18,15 @@ import (
 )
 
 // This file encodes the values of Parquet files again. Copying their row groups is cheaper, but a group for each block
-// makes a footer as large as the data, so that is left for the files that the library cannot read or write.
+// makes a footer as large as the data, so that is left for the files that the library cannot read or write, and those
+// whose dictionaries must not be merged.
 
 const (
 	// rowGroupSize is the uncompressed size of the source groups after which a row group ends.
-	rowGroupSize           = 16 << 20
-	maxDictionarySize      = 1 << 20
-	bloomFilterBitsPerRow  = 10
-	rowsPerBatch           = 256
-	arrowSchemaMetadataKey = "ARROW:schema"
+	rowGroupSize          = 16 << 20
+	maxDictionarySize     = 1 << 20
+	bloomFilterBitsPerRow = 10
+	rowsPerBatch          = 256
 )
 
 func openParquet(file *io.SectionReader) (*parquet.File, error) {
@@ -55,7 +55,7 @@ func writeParquetLayout(output io.Writer, file *io.SectionReader) (err error) {
 		fmt.Fprintf(output, "%q %d %v %v %d ",
 			element.Name, element.NumChildren.V, element.RepetitionType.V, element.Type, element.TypeLength.V)
 	}
-	return nil
+	return writeArrowLayout(output, opened)
 }
 
 func mergeParquet(ctx context.Context, output io.Writer, files []*io.SectionReader, keyField string) (err error) {
@@ -65,6 +65,9 @@ func mergeParquet(ctx context.Context, output io.Writer, files []*io.SectionRead
 		if sources[index], err = openParquet(file); err != nil {
 			return err
 		}
+	}
+	if needsOriginalDictionaries(sources[0]) {
+		return copyRowGroups(output, sources)
 	}
 	temporary, size, encodingErr := writeTemporaryFile(func(file *os.File) error {
 		return encodeAndVerify(ctx, file, sources, files, keyField)
