@@ -55,15 +55,28 @@ func (h *liveHead) createDataset(ctx context.Context) error {
 	return err
 }
 
+// waitUntilServed ignores a failure, which the writer's next call reports.
+func (h *liveHead) waitUntilServed(ctx context.Context, call *client.HeadCall) {
+	if change, err := call.Wait(ctx); err == nil {
+		_, _ = h.client.Wait(ctx, change.Id, nil)
+	}
+}
+
 // run restarts the writer and the compactor after each failure, until ctx ends.
 func (h *liveHead) run(ctx context.Context) {
 	ingester := ingest.Ingester{
 		Client: h.client, Dataset: liveHeadDataset, Writer: liveHeadWriter, Chain: fakechain.New(liveHeadChain),
 		Interval: h.interval,
 	}
+	hasReorganized := false
 	ingester.OnCall = func(call *client.HeadCall, start int64, isReorganization bool) {
 		if isReorganization && call.Sequence > 1 {
 			h.printLine("writer", "reorganizes the blocks from %d", start)
+			hasReorganized = true
+		}
+		if !hasReorganized {
+			// No follower sees a reorganization of pending changes, and on a slow machine every one would be that.
+			h.waitUntilServed(ctx, call)
 		}
 	}
 	options := client.CompactOptions{Watch: true, OnChange: func(change *pb.Change) {
