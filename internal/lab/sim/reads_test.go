@@ -56,12 +56,16 @@ func TestWorkerThatOnlyClaimsOverloadIsQuarantined(t *testing.T) {
 }
 
 func TestLeaseThatIsRenewedWithoutNewSnapshotsViolatesP13(t *testing.T) {
-	// From frozenNumber on, gateways get no delta, and heartbeats call their snapshot the newest.
-	const frozenNumber = 100
+	// After frozenCommitCount commits, gateways get no delta, and heartbeats call their snapshot the newest.
+	const frozenCommitCount = 100
+	var frozenNumber uint64
+	commitCount := 0
 	_, mutated := runMutation(t, buildScenario(t), Options{InterceptMessage: editMessages(func(_ string, update *pb.GatewayUpdate) {
-		if update.GetDelta().GetNumber() > frozenNumber {
+		if number := update.GetDelta().GetNumber(); number > frozenNumber && commitCount < frozenCommitCount {
+			frozenNumber, commitCount = number, commitCount+1
+		} else if number > frozenNumber {
 			update.Update = nil
-		} else if heartbeat := update.GetHeartbeat(); heartbeat != nil {
+		} else if heartbeat := update.GetHeartbeat(); heartbeat != nil && commitCount == frozenCommitCount {
 			heartbeat.Number = min(heartbeat.Number, frozenNumber)
 		}
 	})})

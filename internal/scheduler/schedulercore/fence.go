@@ -298,6 +298,14 @@ func (l *leader) updateRoster(now time.Duration) {
 	}
 }
 
+// updateEmptyRoster does not wait for the periodic barrier. The first workers of a cluster could otherwise vote only
+// if the archive outlasted that. Later ones wait, because in an outage they need their leases before they count.
+func (l *leader) updateEmptyRoster(now time.Duration) {
+	if len(l.getRoster()) == 0 && l.liveness.CountWorkers(placement.Alive) > 0 {
+		l.updateRoster(now)
+	}
+}
+
 func (l *leader) observeRosterCommit(commit *Commit) {
 	if slices.ContainsFunc(commit.Records, func(record *pb.CatalogRecord) bool { return record.GetEffect().GetUpdateRoster() != nil }) {
 		l.fence.isRosterProposed = false

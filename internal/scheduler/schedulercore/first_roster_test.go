@@ -21,8 +21,8 @@ func TestLeasesOutlastAnArchiveOutageThatFollowsTheFirstRegistrations(t *testing
 		state := h.machine.State()
 		h.repeatUntil(time.Minute, (*harness).runStep, func() bool { return !state.WorkerByName("worker-3").IsZero() })
 		h.runFor(state.Settings().HeartbeatInterval / 4)
-		h.reportFromGateway(0)
 		h.archiveErr = errors.New("connection refused")
+		h.reportFromGateway(0)
 		h.runFor(time.Minute)
 		require.True(t, h.isLeaseRenewed(), "after a delay of %s", delay)
 	}

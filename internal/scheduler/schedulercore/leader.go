@@ -126,10 +126,7 @@ func (l *leader) tick(now time.Duration) {
 	l.lastTickAt = now
 	l.expireSources(now)
 	l.renewFormerIntervalNodes(now)
-	// Otherwise the first workers could vote only if the archive outlasted the next periodic barrier.
-	if count := l.liveness.CountWorkers(placement.Alive); count > 0 && count >= 2*len(l.getRoster()) {
-		l.updateRoster(now)
-	}
+	l.updateEmptyRoster(now)
 	l.sendDueArchiveRequest(now)
 	l.updateWitnessedSequence(now)
 	l.recordAwaitedPhases(now)
@@ -211,6 +208,7 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 		}
 	}
 	l.observeRecords(commit.Records, now)
+	l.updateEmptyRoster(now)
 	l.recordCommitPhases(commit, now)
 	if l.isUrgentCommit(commit) {
 		l.requestCycle(now)
