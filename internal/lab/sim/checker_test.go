@@ -26,8 +26,15 @@ func editCommands(edit func(command *pb.Command)) Options {
 // TestChecksCanFail breaks the system in one way for each promise that
 // mutation_test.go does not cover.
 func TestChecksCanFail(t *testing.T) {
+	assignmentNumbers, hasInvented := map[uint64]bool{}, false
 	inventNumber := Options{InterceptMessage: func(_ string, message proto.Message) proto.Message {
-		if update, isUpdate := message.(*pb.WorkerUpdate); isUpdate && update.GetAssignment().GetNumber() > 100 {
+		update, _ := message.(*pb.WorkerUpdate)
+		if number := update.GetAssignment().GetNumber(); number != 0 {
+			assignmentNumbers[number] = true
+		}
+		// One worker suffices. Most of them would make the leader recover.
+		if update.GetAssignment() != nil && len(assignmentNumbers) > 20 && !hasInvented {
+			hasInvented = true
 			update = proto.CloneOf(update)
 			update.GetAssignment().Number = math.MaxUint32
 			return update
