@@ -53,6 +53,11 @@ without an error, and the check passed. The rows are now compared as the gateway
 that fails, the row groups are copied undecoded. That is not the default, because a row group for each block makes the
 footer as large as the data.
 
+**Wrong guess: equal Parquet types make the first file's Arrow schema valid for all.** Gateways returned the same rows,
+but polars read null for the values of another enum, time zones changed, and an `int8` dictionary index overflowed.
+The tests had merged each file with itself. The layout now covers the Arrow fields, and row groups with a narrow or
+ordered dictionary are copied. Widening the index instead would change the schema that readers see.
+
 ## Measurements
 
 The machine had 32 cores and a load of 105 to 240, so the times on real processes are upper bounds.
