@@ -43,10 +43,10 @@ type checker struct {
 
 	changeTracker
 	// decisionSequences has the catalog sequence of each decided change, by ID.
-	// Only cycles of pipelineTerm have taken a number since pipelineBase.
+	decisionSequences map[uint64]uint64
+	unfinishedWork    []workProgress
+	// pipelineBase is the least base of a pipelined cycle. Only cycles of pipelineTerm have taken a number since.
 	pipelineTerm, pipelineBase uint64
-	decisionSequences          map[uint64]uint64
-	unfinishedWork             []workProgress
 	// movedBytes is the total that workers have received.
 	movedBytes int64
 }
@@ -97,16 +97,7 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 		return
 	}
 	previous := c.newest
-	cycle := entry.command.GetCycle()
-	if entry.term != c.pipelineTerm {
-		c.pipelineTerm, c.pipelineBase = entry.term, previous.Number()
-	}
-	followsOwnCycles := cycle.GetIsPipelined() && c.pipelineBase <= cycle.Base && cycle.Base < previous.Number()
-	if cycle == nil {
-		c.pipelineBase = delta.Number
-	} else if cycle.Term != entry.term || cycle.Base != previous.Number() && !followsOwnCycles {
-		c.addViolation("P4", "a cycle of term %d on number %d was published in term %d on number %d", cycle.Term, cycle.Base, entry.term, previous.Number())
-	}
+	c.checkCycleFence(entry, previous.Number(), delta.Number)
 	if delta.Base != previous.Number() || !isNextNumber(delta.Base, delta.Number) {
 		c.addViolation("P4", "commit %d with base %d follows published commit %d", delta.Number, delta.Base, previous.Number())
 		c.s.abort(errFinished)
@@ -135,6 +126,25 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 		c.checkListings(previous, delta)
 	}
 	c.checkVisibility(previous, delta)
+}
+
+// checkCycleFence checks P4 for an entry that has taken number after previousNumber. A cycle must have the entry's
+// term. Its base is previousNumber, unless it is pipelined behind cycles of that term, none of which had a later base.
+func (c *checker) checkCycleFence(entry *logEntry, previousNumber, number uint64) {
+	if entry.term != c.pipelineTerm {
+		c.pipelineTerm, c.pipelineBase = entry.term, previousNumber
+	}
+	cycle := entry.command.GetCycle()
+	if cycle == nil {
+		c.pipelineBase = number
+		return
+	}
+	followsOwnCycles := cycle.IsPipelined && c.pipelineBase <= cycle.Base && cycle.Base < previousNumber
+	if cycle.Term != entry.term || cycle.Base != previousNumber && !followsOwnCycles {
+		c.addViolation("P4", "a cycle of term %d on number %d was published in term %d on number %d",
+			cycle.Term, cycle.Base, entry.term, previousNumber)
+	}
+	c.pipelineBase = cycle.Base
 }
 
 func (c *checker) addPublication(published *snapshot.Snapshot) {
