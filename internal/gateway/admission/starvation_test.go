@@ -49,3 +49,20 @@ func TestOnePauseIsNoStarvation(t *testing.T) {
 		require.False(t, detector.isStarved(now))
 	}
 }
+
+// A refusal costs about 40 µs, so 2,500 a second take a whole tenth of a processor. The gate keeps a third of that
+// time for answers, snapshots and its lease, and delays the refusals above its rate.
+func TestStarvedGateRefusesOnlyWithinItsCPUTime(t *testing.T) {
+	const clientTimeout = 10 * time.Second
+	for queryRate, expectsTimeouts := range map[int]bool{1500: false, 2500: true} {
+		runSimulation(t, func(t *testing.T, s *simulation) {
+			s.starveGate(0.1, func() { s.pauseQuery(90 * time.Millisecond) })
+			queries := &workload{extraWrites: 9}
+			s.sendLoad(queries, queryRate, 20*time.Second)
+			s.queries.Wait()
+			longestWait := slices.Max(queries.refusalWaits)
+			assert.Equal(t, expectsTimeouts, longestWait > clientTimeout, "%s at %d queries/s", longestWait, queryRate)
+			assert.Greater(t, len(queries.waits), 19*capacity/10, "answers continue at %d queries/s", queryRate)
+		})
+	}
+}

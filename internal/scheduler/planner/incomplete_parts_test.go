@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -72,8 +73,15 @@ func TestIncompletePartsAreDeletedAfterTheRepair(t *testing.T) {
 }
 
 func TestLastCopiesOfPartsDoNotYieldToARepair(t *testing.T) {
+	for floor, copyCount := range map[int]int{1: 1, 2: 1, 3: 2} {
+		t.Run(fmt.Sprint("floor ", floor), func(t *testing.T) { runRepairBesideLastParts(t, floor, copyCount) })
+	}
+}
+
+// runRepairBesideLastParts leaves at most copyCount copies of each part. The repair must wait for a new worker.
+func runRepairBesideLastParts(t *testing.T, floor, copyCount int) {
 	h := newHarness(t)
-	h.SetFloor(1)
+	h.SetFloor(uint32(floor))
 	h.SetSetting("pause_rebalance", "true")
 	workers := h.addCurrentWorkers(60, "", 10*chunkSize, 100)
 	change, version := h.putWithParts(0)
@@ -84,8 +92,10 @@ func TestLastCopiesOfPartsDoNotYieldToARepair(t *testing.T) {
 		h.SetLiveness(worker, placement.Dead)
 	}
 	for _, part := range version.ListRetiredParts() {
-		for _, spareHolder := range listWorkers(part, placement.Retired)[1:] {
-			h.SetLiveness(spareHolder, placement.Dead)
+		for _, holder := range listWorkers(part, placement.Retired) {
+			if holder.Liveness() != placement.Dead && part.CountEligible(placement.Retired) > copyCount {
+				h.SetLiveness(holder, placement.Dead)
+			}
 		}
 	}
 	var partBytes int64
@@ -101,4 +111,10 @@ func TestLastCopiesOfPartsDoNotYieldToARepair(t *testing.T) {
 	require.Positive(t, partBytes)
 	h.runCycles(1000)
 	assert.Equal(t, partBytes, h.PartCharges())
+	require.Zero(t, version.CountEligible(placement.Listed))
+
+	h.addCurrentWorkers(floor, "", 10*chunkSize, 100)
+	h.runCycles(1000)
+	assert.Equal(t, floor, version.CountEligible(placement.Listed))
+	assert.Zero(t, h.PartCharges())
 }

@@ -63,3 +63,17 @@ func TestRepairsTakeNoSpaceThatCorrectionsReturnToTheReserve(t *testing.T) {
 	require.EqualValues(t, int64(len(survivors))*chunkSize, freeBytes)
 	require.Equal(t, belowFloorCount, countBelowFloor(versions))
 }
+
+// Each such correction shrinks the reserve by a chunk for good, so a finite reserve cannot admit all of them.
+func TestCorrectionOfAChunkBelowItsFloorWaitsUntilCapacityIsAdded(t *testing.T) {
+	h, _, versions := newOverfullFleet(t)
+	index := slices.IndexFunc(versions, func(version placement.Version) bool {
+		return version.CountEligible(placement.Listed) < version.Floor()
+	})
+	change := h.Put(h.newChunks(int64(index), 1)...)
+	h.runCycles(3 * int(h.Retention().Seconds()))
+	require.True(t, change.IsPending())
+	require.Contains(t, h.getWaitingReason(change), "no capacity")
+	h.addCurrentWorkers(2, "", 110*chunkSize, chunkSize)
+	h.runUntilVisible(60, change)
+}
