@@ -200,6 +200,11 @@ func (f faultCluster) waitForOtherLeader(former *localcluster.Node) {
 }
 
 func (f faultCluster) loseSchedulerDisks() {
+	f.restartSchedulersWithoutDisks()
+	f.waitForEpoch(1)
+}
+
+func (f faultCluster) restartSchedulersWithoutDisks() {
 	schedulers := f.cluster.ListNodes(localcluster.RoleScheduler)
 	for _, scheduler := range schedulers {
 		scheduler.Kill()
@@ -208,7 +213,6 @@ func (f faultCluster) loseSchedulerDisks() {
 		require.NoError(f.t, os.RemoveAll(scheduler.DataDirectory))
 		require.NoError(f.t, scheduler.Start())
 	}
-	f.waitForEpoch(1)
 }
 
 func runSmallPutFaults(t *testing.T, leaderFault, kind string) {

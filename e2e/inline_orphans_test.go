@@ -18,6 +18,18 @@ import (
 
 var shortRetentionSettings = map[string]string{"grace_window": "3s", "max_query_duration": "1s"}
 
+// submitContent sends one call with content to scheduler.
+func (f faultCluster) submitContent(scheduler *localcluster.Node) (status int, body string) {
+	credentials, err := f.cluster.Authority().Issue(pki.Identity{Role: pki.RoleAdmin, Name: "admin"})
+	require.NoError(f.t, err)
+	request := &pb.SubmitChangeRequest{
+		Change:  &pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{{Start: 100, End: 200}}},
+		Content: []byte(buildRows(100, 200, 1)),
+	}
+	return sendRequest(f.t, credentials, node{Name: scheduler.Name, Role: "scheduler", URL: scheduler.URL()},
+		http.MethodPost, "/chunksched.v1.SchedulerService/SubmitChange", protojson.Format(request))
+}
+
 // abandonSubmission submits content through a follower, and never repeats the call. It calls
 // stopLeader during the object's PUT, which takes effect and fails. It returns the object's name.
 func (f faultCluster) abandonSubmission(stopLeader func(*localcluster.Node)) (name string) {
@@ -25,18 +37,11 @@ func (f faultCluster) abandonSubmission(stopLeader func(*localcluster.Node)) (na
 	f.store.setFault(&storeFault{
 		kind: "refused", stopLeader: func() { stopLeader(leader) }, isStarted: make(chan struct{}),
 	})
-	credentials, err := f.cluster.Authority().Issue(pki.Identity{Role: pki.RoleAdmin, Name: "admin"})
-	require.NoError(f.t, err)
 	follower := f.cluster.ListNodes(localcluster.RoleScheduler)[0]
 	if follower == leader {
 		follower = f.cluster.ListNodes(localcluster.RoleScheduler)[1]
 	}
-	request := &pb.SubmitChangeRequest{
-		Change:  &pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{{End: 100}}},
-		Content: []byte(buildRows(0, 100, 1)),
-	}
-	status, body := sendRequest(f.t, credentials, node{Name: follower.Name, Role: "scheduler", URL: follower.URL()},
-		http.MethodPost, "/chunksched.v1.SchedulerService/SubmitChange", protojson.Format(request))
+	status, body := f.submitContent(follower)
 	require.NotEqual(f.t, http.StatusOK, status, body)
 	f.store.mutex.Lock()
 	defer f.store.mutex.Unlock()
@@ -68,4 +73,25 @@ func TestCollectionFindsTheObjectOfALeaderThatDiedDuringItsWrite(t *testing.T) {
 	f.runCommand("chunk delete events --range 0:100 --force --wait")
 	waitUntil(t, "origin gc lists an object", func() bool { return f.isCollectable("/events/") })
 	assert.True(t, f.isCollectable(name), "origin gc does not know the object")
+}
+
+// Such a recovery also refuses the registration of an object, so origin gc would never know it.
+func TestRecoveryThatAwaitsTheWorkersStoresNoObject(t *testing.T) {
+	f := startFaultCluster(t, nil)
+	f.putRows(10, 1)
+	f.cluster.ListNodes(localcluster.RoleWorker)[0].Kill()
+	f.restartSchedulersWithoutDisks()
+	waitUntil(t, "the recovery waits for the worker", func() bool {
+		output, _, err := f.tryCommand("status --json")
+		return err == nil && strings.Contains(output, "a majority of the workers")
+	})
+	for _, scheduler := range f.cluster.ListNodes(localcluster.RoleScheduler) {
+		waitUntil(t, "the recovery refuses the call", func() bool {
+			_, body := f.submitContent(scheduler)
+			return strings.Contains(body, "the recovery has not yet heard the nodes")
+		})
+	}
+	f.store.mutex.Lock()
+	defer f.store.mutex.Unlock()
+	assert.Len(t, f.store.objectPaths, 1, "a refused call has stored an object")
 }

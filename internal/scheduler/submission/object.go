@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -33,9 +34,10 @@ func (s *Submitter) SubmitWithObject(ctx context.Context, message Request, reque
 	var registration *pb.CatalogEffect
 	prepare := func(ctx context.Context, checked *submission) error {
 		checked.hasObject = true
-		// A call for another cluster commits nothing, so its object would have no registration.
+		// A call for another cluster, or during an unconfirmed recovery, commits nothing, so its object would have no
+		// registration.
 		if _, err := driver.ReadLocal(s.driver, func(view driver.View) (any, error) {
-			return nil, view.Catalog().CheckClusterID(message.GetClusterId())
+			return nil, cmp.Or(view.Catalog().CheckClusterID(message.GetClusterId()), view.Core.CheckArchiveIsCurrent())
 		}); err != nil {
 			return err
 		}
