@@ -42,6 +42,7 @@ func (w *worker) runCompletions(now time.Duration) {
 		w.completions[index](now)
 	}
 	w.completions = nil
+	w.logic.SetStoredPosition(w.logic.GetPosition())
 }
 
 // isDrained reports whether a leaving worker can be switched off.
