@@ -5,6 +5,10 @@ The README's known issues have the rest. Those marked "none yet" still need a te
 ## Smaller findings
 
 - `TestSmallScenarioKeepsEveryPromise` failed once at a load of 200 to 300 on 32 cores. Joins yielded without limit, which is fixed. The schedulers also barely committed for 15 s, for an unknown reason.
-- Submitting the visible bytes again as `content`, with a fresh base, creates a needless version.
 - A provider's loss in `scenarios/target.yaml` leaves 5.6 million chunks below their floor when the scenario ends, so its repair times are cut off.
 - Seed 361 of `TestRandomClustersWithRewindsAndRollbacks` does not converge. On a full fleet, two changes start and are suspended in turn, the older of which cannot fit, and each turn moves one version back for balance.
+- While holders refuse reads, most fetches through an owning gateway fail, and each gateway then asks the holders itself: 785 of 863, with workers of 2 reads/s and 1 MB/s.
+- After a worker's uplink drops, a gateway keeps preferring it. An unindexed query then took 10 to 11 s instead of 7.
+- A followed stream accepts a cursor with another filter. `compact` prints "nothing to compact" after it has yielded to a correction.
+- An outage of the archive within a heartbeat of the first workers' registration can find only some of them in the roster.
+- A writer's reorganization of 2 MB exceeds the limit of an inline object. [This patch](patches/larger-inline-objects-of-writers.patch) raises it to 3 MiB for writers. It is not applied, because its gain is unmeasured.
