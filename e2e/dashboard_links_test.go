@@ -93,7 +93,7 @@ func TestEveryLinkOfTheDashboardWorks(t *testing.T) {
 			return page
 		})
 		assert.Equal(t, []string{
-			"change-id", "changes", "changes-before", "chunk", "chunk-dataset-key", "gateways", "overview", "usage", "usage-operator",
+			"change-id", "changes", "changes-before", "chunk", "chunk-dataset-key", "gateways", "load", "overview", "usage", "usage-operator",
 			"workers", "workers-condition", "workers-name", "workers-operator", "workers-order", "workers-site",
 		}, kinds)
 	})

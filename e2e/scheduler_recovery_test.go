@@ -27,6 +27,7 @@ func (w workspace) waitUntilSchedulersRecover() {
 }
 
 // importLargeChange pauses downloads, and submits one change of 2 kB for each chunk to the dataset "filler".
+// Its objects are missing, which fails it after 30 cycles, so it also makes those long.
 func (w workspace) importLargeChange(dev *devCluster, chunkCount int) {
 	var manifest strings.Builder
 	for key := range chunkCount {
@@ -35,13 +36,16 @@ func (w workspace) importLargeChange(dev *devCluster, chunkCount int) {
 	w.writeFile("large.csv", manifest.String())
 	w.runCommand("pause downloads")
 	w.runCommand("dataset create filler --replicas 1")
+	w.runCommand("config set cycle=3s")
 	w.runCommand("chunk import filler large.csv --atomic")
 }
 
 // compactLog submits and cancels a change that exceeds the log's limit of 32 MiB.
 func (w workspace) compactLog(dev *devCluster) {
+	cycle := strings.TrimSpace(w.runCommand("config get cycle"))
 	w.importLargeChange(dev, 18_000)
 	w.runCommand("change cancel 2")
+	w.runCommand("config set cycle=%s", cycle)
 	w.runCommand("resume downloads")
 	for _, scheduler := range dev.listNodes("scheduler") {
 		waitUntil(w.t, scheduler.Name+" has compacted its log", func() bool {
