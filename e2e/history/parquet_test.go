@@ -77,7 +77,7 @@ func (c *cluster) runParquetReader(ctx context.Context, random *rand.Rand) {
 			if err != nil {
 				continue // The version has another format.
 			}
-			r := byteRangeRead{Read: read{interval: interval{Start: c.getTime()}, Gateway: gateway.name, AllowStale: true}, ListedAt: version.listedAt, Version: version.Version}
+			r := byteRangeRead{Read: read{interval: interval{Start: c.getTime()}, Gateway: gateway.name, AllowStale: true}, ListedAt: version.listedAt, Version: version.Version, StaleSnapshot: version.staleSnapshot}
 			rows, err := parquet.Read[tableRow](remoteFile{c, gateway, version, &r.Read}, int64(version.Size))
 			r.Read.End, r.HasSubmittedBytes = c.getTime(), err == nil && slices.Equal(rows, expected)
 			appendRecord(c, &c.history.ParquetReads, r)

@@ -29,6 +29,7 @@ func (c *cluster) getContent(sha256 string) []byte {
 }
 
 type listedVersion struct {
+	staleSnapshot uint64
 	listedChunk
 	URL      string
 	Size     int
@@ -54,6 +55,9 @@ func (c *cluster) listVersions(gateway *node, allowStale bool) (versions []liste
 		}
 		for _, listed := range listing.Chunks {
 			listed.dataset, listed.snapshot, listed.listedAt = dataset, answer.Snapshot, answer.Start
+			if answer.IsStale {
+				listed.staleSnapshot = answer.Snapshot
+			}
 			versions = append(versions, listed)
 		}
 	}
@@ -100,7 +104,7 @@ func (c *checker) hasExpectedBytes(r keyRangeRead) bool {
 }
 
 func (c *cluster) readByteRange(random *rand.Rand, gateway *node, version listedVersion) {
-	r := byteRangeRead{Read: read{AllowStale: true}, ListedAt: version.listedAt, Version: version.Version}
+	r := byteRangeRead{Read: read{AllowStale: true}, ListedAt: version.listedAt, Version: version.Version, StaleSnapshot: version.staleSnapshot}
 	if content := c.getContent(version.SHA256); len(content) == version.Size {
 		start := random.IntN(len(content))
 		end := min(len(content), start+1+random.IntN(1<<random.IntN(22)))
@@ -128,12 +132,26 @@ func (c *checker) checkByteRangeRead(rule string, r byteRangeRead) {
 	c.checkRule(rule, r.HasSubmittedBytes || r.Read.Failure != "" && c.mayLackVersion(r), "%+v", r)
 }
 
+// findLastConfirmation returns the time from which the version stays readable for maxQueryDuration.
+// A stale listing confirms nothing, so it is then the last answer under a lease that had no later snapshot.
+func (c *checker) findLastConfirmation(r byteRangeRead) (confirmedAt time.Duration) {
+	if r.StaleSnapshot == 0 {
+		return r.ListedAt
+	}
+	for _, other := range c.Reads {
+		if other.Failure == "" && !other.IsStale && other.Snapshot <= r.StaleSnapshot {
+			confirmedAt = max(confirmedAt, other.Start)
+		}
+	}
+	return confirmedAt
+}
+
 func (c *checker) mayLackVersion(r byteRangeRead) bool {
 	target := readTarget{version: r.Version, snapshot: cmp.Or(r.Read.Snapshot, c.findSnapshotBefore(r.Read.Start)), listedAt: r.ListedAt}
 	if r.Read.IsStale {
 		target.listedAt = min(r.ListedAt, c.findPublicationTime(r.Read.Snapshot))
 	}
-	return r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidableWithAHolder(r.Read) || c.mayHaveNoCopy(r.Read, target)
+	return r.Read.End > c.findLastConfirmation(r)+maxQueryDuration || c.isUnavoidableWithAHolder(r.Read) || c.mayHaveNoCopy(r.Read, target)
 }
 
 func (c *checker) selectRangeRule(r read) string {

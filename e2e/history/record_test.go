@@ -148,9 +148,11 @@ type versionRead struct {
 
 // byteRangeRead fetches a range of a chunk that an earlier listing had.
 type byteRangeRead struct {
-	Read     read
-	ListedAt time.Duration
-	Version  uint64
+	// StaleSnapshot is that of the listing if it was stale, and otherwise zero.
+	StaleSnapshot uint64 `json:",omitempty"`
+	Read          read
+	ListedAt      time.Duration
+	Version       uint64
 	// HasSubmittedBytes also covers the listed size and the ETag.
 	HasSubmittedBytes bool
 }
