@@ -1,6 +1,6 @@
 # Open findings of v0.6.0
 
-The README's known issues have the rest. Those marked "none yet" still need a test.
+The README's known issues have the rest. These have no test yet.
 
 ## Smaller findings
 
@@ -12,3 +12,6 @@ The README's known issues have the rest. Those marked "none yet" still need a te
 - A followed stream accepts a cursor with another filter. `compact` prints "nothing to compact" after it has yielded to a correction.
 - An outage of the archive within a heartbeat of the first workers' registration can find only some of them in the roster.
 - A writer's reorganization of 2 MB exceeds the limit of an inline object. [This patch](patches/larger-inline-objects-of-writers.patch) raises it to 3 MiB for writers. It is not applied, because its gain is unmeasured.
+- Two of 2,400 further seeds of `TestRandomClusters` failed at e57a2087. In 772844, on a full fleet, a returned worker's retired copy of a chunk in a stalled join was neither dropped nor listed, and other repairs lacked its space. In 771456, the test's deadline passed although corrections progressed.
+- A forced put that follows a cancellation in an outage of the archive can conflict with that cancellation. A retry succeeds.
+- A revoked gateway answers cache hits until its lease ends, which P13 permits.
