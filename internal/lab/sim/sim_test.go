@@ -217,13 +217,14 @@ func TestRunEndsOnCancellationAndOnAStepError(t *testing.T) {
 	cancel()
 	_, err := Run(ctx, buildScenario(t), Options{})
 	require.ErrorIs(t, err, context.Canceled)
-	_, err = Run(t.Context(), buildScenario(t), Options{AfterStep: func(cluster Inspector) error {
-		if number := cluster.State().Number(); number == 5 {
-			return fmt.Errorf("reached number %d", number)
+	stepCount := 0
+	_, err = Run(t.Context(), buildScenario(t), Options{AfterStep: func(Inspector) error {
+		if stepCount++; stepCount == 5 {
+			return fmt.Errorf("reached step %d", stepCount)
 		}
 		return nil
 	}})
-	require.ErrorContains(t, err, "reached number 5")
+	require.ErrorContains(t, err, "reached step 5")
 }
 
 func TestFindPlanner(t *testing.T) {
