@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -137,10 +138,34 @@ func (x *parquetExport) setSchema(schema *arrow.Schema) (err error) {
 	case x.schema == nil:
 		x.schema = schema
 		x.writer, err = parquetexport.NewWriter(x.output, schema)
-	case schema.NumFields() > 0 && !x.schema.Equal(schema):
+	case schema.NumFields() > 0 && !x.schema.Equal(schema) && !hasEqualFields(x.schema, schema):
 		return x.newSchemaError()
 	}
 	return err
+}
+
+// hasEqualFields ignores the order of top-level fields, because a resumed answer has that of its own first chunk.
+func hasEqualFields(expected, actual *arrow.Schema) bool {
+	for _, field := range expected.Fields() {
+		if matches, _ := actual.FieldsByName(field.Name); len(matches) != 1 || !matches[0].Equal(field) {
+			return false
+		}
+	}
+	return expected.NumFields() == actual.NumFields()
+}
+
+// writeBatch writes the columns in the order of the file's schema.
+func (x *parquetExport) writeBatch(batch arrow.RecordBatch) error {
+	if batch.Schema().Equal(x.schema) {
+		return x.writer.WriteBatch(batch)
+	}
+	columns := make([]arrow.Array, x.schema.NumFields())
+	for index, field := range x.schema.Fields() {
+		columns[index] = batch.Column(batch.Schema().FieldIndices(field.Name)[0])
+	}
+	ordered := array.NewRecordBatch(x.schema, columns, batch.NumRows())
+	defer ordered.Release()
+	return x.writer.WriteBatch(ordered)
 }
 
 // writeBatches makes the query's limit negative once that is reached.
@@ -149,7 +174,7 @@ func (x *parquetExport) writeBatches(batches []arrow.RecordBatch, nextKey int64)
 		if batch.NumRows() == 0 {
 			continue
 		}
-		if err := x.writer.WriteBatch(batch); err != nil {
+		if err := x.writeBatch(batch); err != nil {
 			return err
 		}
 		if x.result.RowCount += batch.NumRows(); x.query.Limit > batch.NumRows() {

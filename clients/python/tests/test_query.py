@@ -92,6 +92,21 @@ class LargeAnswerTest(unittest.TestCase):
         self.assertTrue(pq.read_table("large.parquet").equals(self.expected[:60_000]))
         self.assertEqual((result["row_count"], result["next_key"]), (60_000, 1500))
 
+    def test_export_resumes_in_a_chunk_with_reordered_fields(self) -> None:
+        first, second = build_logs(0, 10), build_logs(10, 400)
+        run_command("dataset create reordered")
+        put_table("reordered", first, 0, 10)
+        reordered = second.select(second.column_names[::-1])
+        snapshot = put_table("reordered", reordered, 10, 400)
+        with CuttingProxy(5_000_001) as proxy:
+            run_command(
+                f"query reordered --table logs --output reordered.parquet "
+                f"--snapshot {snapshot} --gateway {proxy.url}"
+            )
+            self.assertGreater(proxy.cut_count, 0)
+        expected = pa.concat_tables([first, second])
+        self.assertTrue(pq.read_table("reordered.parquet").equals(expected))
+
     def test_answer_without_progress_fails_and_stays_failed(self) -> None:
         with CuttingProxy(1000) as proxy, Client(proxy.url, retry_timeout=0) as client:
             query = client.query("large", table="logs", snapshot=self.snapshot)
