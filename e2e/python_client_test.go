@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 // pythonClient installs and runs a copy of clients/python.
@@ -94,4 +96,11 @@ func TestColumnOfNullsIsNoSchemaChange(t *testing.T) {
 	c := newPythonClient(t)
 	c.installFromWheel()
 	c.runTests("test_null_columns")
+}
+
+func TestColumnOfNullsRepeatsItsSequenceAfterCompaction(t *testing.T) {
+	c := newPythonClient(t)
+	testenv.ExpectFailure(t, `sequence 2 of writer "node" was used for change \d+, which has other contents`)
+	c.installFromWheel()
+	c.runTests("test_null_column_retry")
 }

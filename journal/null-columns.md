@@ -19,10 +19,11 @@ That bug's entry rejected the last option, because the published bytes depend on
 and a new footer. The other columns keep their bytes and offsets. It uses the copy only if its schema then equals the reference's.
 
 - Changing only the footer is not enough. pyarrow gives such a column a dictionary page, which a Boolean cannot have, and a null list needs repetition levels.
-- The footer's Arrow schema has the type `NULL` too, and polars trusts it. The copy gets the reference's if the fields are the same, and otherwise none.
+- The footer's Arrow schema has the type `NULL` too, and polars trusts it. The copy gets the reference's if all other Arrow fields are [equal](bugs/arrow-schema-of-another-file.md), and otherwise none.
 - A rerun takes its types from the chunk that it has published, and so has the same bytes.
 
 ## What remains
 
 - A dataset's first chunk has no reference, and an import never holds the bytes. There, `NULL` still counts as another type.
 - The reference must be visible, and readable at the origin. A chunk with such a column costs two to four more calls, and several reads of that origin.
+- `compact` encodes the schema's elements anew. A rerun after it then has other bytes, so a writer's repeated sequence gets status 3.

@@ -38,6 +38,22 @@ def build_null_rows(start: int) -> list[dict[str, object]]:
     return [dict(row) for row in rows]
 
 
+def put_beside_reference(
+    dataset: str, reference: pl.Series, column: pl.Series
+) -> pl.DataFrame:
+    """Publish `reference`, and then `column` with a column of nulls. Return that."""
+    run_command(f"dataset create {dataset}")
+    path = f"{dataset}.parquet"
+    for key, (values, memo) in enumerate([(reference, "text"), (column, None)]):
+        rows = pl.DataFrame({"key": [key], "value": values, "memo": [memo]})
+        rows.write_parquet(path)
+        snapshot = put_chunk(dataset, path, key, key + 1)
+    listing = f"{GATEWAY_URL}/v1/datasets/{dataset}/chunks?min_snapshot={snapshot}"
+    with urlopen(fetch_json(listing)["chunks"][1]["url"]) as response:
+        Path(path).write_bytes(response.read())
+    return pl.read_parquet(path)
+
+
 class NullColumnTest(unittest.TestCase):
     def check_dataset(self, dataset: str, table: str | None) -> None:
         Path(dataset).mkdir()
@@ -98,3 +114,45 @@ class NullColumnTest(unittest.TestCase):
                 put_chunk("guarded", "guarded.parquet", key, key + 1)
         with self.assertRaisesRegex(RuntimeError, "type INT64, expected STRING"):
             put_chunk("guarded", "guarded.parquet", 2, 3)
+
+    def test_other_duration_beside_nulls_is_refused(self) -> None:
+        milliseconds = pl.Series([7], dtype=pl.Duration("ms"))
+        microseconds = pl.Series([7], dtype=pl.Duration("us"))
+        for dataset, reference, column in [
+            ("other-unit", microseconds, milliseconds),
+            ("integer-for-duration", microseconds, pl.Series([7])),
+            ("duration-for-integer", pl.Series([7]), milliseconds),
+        ]:
+            with self.subTest(dataset):
+                with self.assertRaisesRegex(RuntimeError, "the schema differs"):
+                    put_beside_reference(dataset, reference, column)
+
+    def test_column_beside_nulls_keeps_its_values(self) -> None:
+        enum = pl.Series(["a"], dtype=pl.Enum(["a"]))
+        pair = pl.Series([[1, 2]], dtype=pl.Array(pl.Int64, 2))
+        triple = pl.Series([[1, 2, 3]], dtype=pl.Array(pl.Int64, 3))
+        for dataset, reference, column in [
+            ("string", enum, pl.Series(["z"])),
+            ("other-enum", enum, pl.Series(["z"], dtype=pl.Enum(["z"]))),
+            ("list", pair, pl.Series([[1, 2, 3]])),
+            ("other-size", pair, triple),
+            ("null-array", pair, pl.Series([None])),
+        ]:
+            with self.subTest(dataset):
+                published = put_beside_reference(dataset, reference, column)
+                self.assertEqual(published["value"].to_list(), column.to_list())
+                self.assertEqual(published["memo"].dtype, pl.String)
+                published_column = pq.read_table(f"{dataset}.parquet")["value"]
+                self.assertEqual(published_column.to_pylist(), column.to_list())
+
+    def test_equal_arrow_type_beside_nulls_is_kept(self) -> None:
+        for dataset, column in [
+            ("enum", pl.Series(["a"], dtype=pl.Enum(["a", "b"]))),
+            ("int128", pl.Series([2**100], dtype=pl.Int128)),
+            ("array", pl.Series([[1, 2]], dtype=pl.Array(pl.Int64, 2))),
+            ("time-zone", pl.Series([7], dtype=pl.Datetime("ms", "Asia/Tokyo"))),
+        ]:
+            with self.subTest(dataset):
+                published = put_beside_reference(dataset, column, column)["value"]
+                self.assertEqual(published.dtype, column.dtype)
+                self.assertEqual(published.to_list(), column.to_list())

@@ -1,7 +1,6 @@
 package format
 
 import (
-	"encoding/base64"
 	"fmt"
 	"regexp"
 	"slices"
@@ -45,7 +44,7 @@ func (s Schema) ComputeHashWithoutDurations() uint64 {
 
 // annotateDurations ignores an Arrow schema that is invalid or has other leaves than n.
 func (n *SchemaNode) annotateDurations(metadata []parquet.KeyValue) {
-	index := slices.IndexFunc(metadata, func(entry parquet.KeyValue) bool { return entry.Key == arrowSchemaKey })
+	index := slices.IndexFunc(metadata, isArrowSchema)
 	if index < 0 {
 		return
 	}
@@ -81,42 +80,41 @@ func decodeArrowLeaves(encoded string, maxCount int) (names []string) {
 			names = nil
 		}
 	}()
-	message, err := base64.StdEncoding.DecodeString(encoded)
-	if err != nil || len(message) < arrowPrefixSize {
+	schema, isDecoded := openArrowSchema(encoded)
+	if !isDecoded {
 		return nil
-	}
-	message = message[arrowPrefixSize:]
-	getUnion := func(table flatbuffers.Table, slot flatbuffers.VOffsetT) (member flatbuffers.Table) {
-		table.Union(&member, flatbuffers.UOffsetT(table.Offset(slot)))
-		return member
 	}
 	// Fields can share their children, so only maxCount bounds the traversal.
 	var addLeaves func(table flatbuffers.Table, slot flatbuffers.VOffsetT, depth int) bool
 	addLeaves = func(table flatbuffers.Table, slot flatbuffers.VOffsetT, depth int) bool {
 		offset := flatbuffers.UOffsetT(table.Offset(slot))
 		if offset == 0 || table.VectorLen(offset) == 0 {
-			name := ""
-			switch table.GetByteSlot(arrowFieldTypeCode, 0) {
-			case arrowIntTypeCode:
-				integer := getUnion(table, arrowFieldType)
-				name = fmt.Sprintf("INT(%d,%t)", integer.GetInt32Slot(arrowIntBitWidth, 0), integer.GetBoolSlot(arrowIntIsSigned, false))
-			case arrowDurationTypeCode:
-				duration := getUnion(table, arrowFieldType)
-				name = durationTypeNames[duration.GetInt16Slot(arrowDurationUnit, arrowDefaultDurationUnit)]
-			}
-			names = append(names, name)
+			names = append(names, describeArrowLeaf(table))
 			return len(names) <= maxCount
 		}
 		for index := range table.VectorLen(offset) {
 			position := table.Indirect(table.Vector(offset) + flatbuffers.UOffsetT(index*flatbuffers.SizeUOffsetT))
-			if depth > maxSchemaDepth || !addLeaves(flatbuffers.Table{Bytes: message, Pos: position}, arrowFieldChildren, depth+1) {
+			if depth > maxSchemaDepth || !addLeaves(flatbuffers.Table{Bytes: table.Bytes, Pos: position}, arrowFieldChildren, depth+1) {
 				return false
 			}
 		}
 		return true
 	}
-	if !addLeaves(getUnion(flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)}, arrowMessageHeader), arrowSchemaFields, 0) {
+	if !addLeaves(schema, arrowSchemaFields, 0) {
 		return nil
 	}
 	return names
+}
+
+// describeArrowLeaf returns the type of a field that is a duration or an integer, and "" for another.
+func describeArrowLeaf(field flatbuffers.Table) string {
+	switch field.GetByteSlot(arrowFieldTypeCode, 0) {
+	case arrowIntTypeCode:
+		integer := getArrowUnion(field, arrowFieldType)
+		return fmt.Sprintf("INT(%d,%t)", integer.GetInt32Slot(arrowIntBitWidth, 0), integer.GetBoolSlot(arrowIntIsSigned, false))
+	case arrowDurationTypeCode:
+		duration := getArrowUnion(field, arrowFieldType)
+		return durationTypeNames[duration.GetInt16Slot(arrowDurationUnit, arrowDefaultDurationUnit)]
+	}
+	return ""
 }

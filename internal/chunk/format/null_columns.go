@@ -142,7 +142,11 @@ func TypeNullColumns(output io.Writer, file, reference *io.SectionReader) error 
 		// The sorting columns have indexes, which may have moved.
 		group.Columns, group.SortingColumns = chunks, nil
 	}
-	typer.replaceSchema(metadata, referenceMetadata)
+	root.annotateDurations(metadata.KeyValueMetadata)
+	needsArrowSchema := root.describeChildren().needsArrowSchema()
+	if hasArrowSchema := typer.replaceSchema(metadata, referenceMetadata); needsArrowSchema && !hasArrowSchema {
+		return newParquetError("a duration or a 128-bit integer needs an Arrow schema, and reference's differs")
+	}
 	footer, err := thrift.Marshal(new(thrift.CompactProtocol), metadata)
 	if err != nil {
 		return err
@@ -155,23 +159,26 @@ func TypeNullColumns(output io.Writer, file, reference *io.SectionReader) error 
 	return err
 }
 
-// replaceSchema removes the Arrow schema, which has the type NULL too. That of the reference fits only equal fields.
-func (t *schemaTyper) replaceSchema(metadata, reference *parquet.FileMetaData) {
+// replaceSchema removes the Arrow schema, which has the type NULL too. It adds that of reference if all other fields
+// are equal, and reports whether they are.
+func (t *schemaTyper) replaceSchema(metadata, reference *parquet.FileMetaData) (hasArrowSchema bool) {
+	canAdopt := canAdoptArrowSchema(metadata, reference)
 	if formerOrders := metadata.ColumnOrders; len(formerOrders) == t.sourceCount {
 		metadata.ColumnOrders = nil
 		for _, column := range t.columns {
 			metadata.ColumnOrders = append(metadata.ColumnOrders, formerOrders[column.source])
 		}
 	}
-	isArrowSchema := func(entry parquet.KeyValue) bool { return entry.Key == arrowSchemaKey }
 	metadata.Schema, metadata.KeyValueMetadata = t.elements, slices.DeleteFunc(metadata.KeyValueMetadata, isArrowSchema)
 	isSameField := func(a, b parquet.SchemaElement) bool {
 		return a.Name == b.Name && a.RepetitionType == b.RepetitionType && a.NumChildren == b.NumChildren
 	}
-	index := slices.IndexFunc(reference.KeyValueMetadata, isArrowSchema)
-	if index >= 0 && slices.EqualFunc(t.elements[1:], reference.Schema[1:], isSameField) {
-		metadata.KeyValueMetadata = append(metadata.KeyValueMetadata, reference.KeyValueMetadata[index])
+	if !canAdopt || !slices.EqualFunc(t.elements[1:], reference.Schema[1:], isSameField) {
+		return false
 	}
+	index := slices.IndexFunc(reference.KeyValueMetadata, isArrowSchema)
+	metadata.KeyValueMetadata = append(metadata.KeyValueMetadata, reference.KeyValueMetadata[index])
+	return true
 }
 
 // levelRuns encodes levels in the hybrid of run-length encoding and bit packing, as runs only.
