@@ -10,7 +10,7 @@ v0.5.0 detected lost history by six mechanisms: workers' epochs, their sequences
 
 Workers, gateways, disks and credentials each store one position. `catalog.CoversRecord` compares it with the history, and `placement.State.Recover` chooses the next seal. The product has 275 fewer lines (1,059 added, 1,334 deleted), against an estimate of 2,000.
 
-- **Every seal jumps to the anchor's clock bound.** With the next generation, two recoveries from one rolled-back archive would share numbers. A state of an earlier release gets the anchor 2026-01-01, whose bound exceeds its lost epochs. That replaces `last-epoch`.
+- **Every seal jumps to the anchor's clock bound.** With the next generation, two recoveries from one rolled-back archive would share numbers. A state of an earlier release gets the anchor 2026-01-01, whose bound exceeds its lost epochs. That replaces `last-epoch`. A cluster that was converted while it ran has a later anchor, and takes this one when it seals above a position of such a history. Without that, its seals ignored the clock for a year, and two recoveries from one archive shared numbers. A seal above an abandoned fill still has that effect for two days.
 - **An unconfirmed recovery issues a provisional position:** the last confirmed record, with the seal's number. So an abandoned recovery is no lost history, and needs no administrator. The position advances once the record that confirms the recovery is archived. Seed 702 of the simulator failed while it advanced at that record's commit.
 - **A proof of v0.5.0 is a position of lineage 0.** Ignoring it would hide a rollback during the upgrade. Otherwise proofs only authenticate revocations.
 - **An accepted loss covers the nodes of unknown earlier lineages until the next seal.** Otherwise each node that was off during a fill would stop the cluster. A disk always needs `recover`.

@@ -62,8 +62,8 @@ func ComputeDecisionDelay(debt, sinceLastDecision time.Duration) time.Duration {
 	return max(min(debt, 2*Interval-sinceLastDecision), 0)
 }
 
-// Anchor bounds the generations of every history of a cluster by the wall clock. It never changes: histories that
-// start from different backups can avoid each other's numbers only if they share one bound.
+// Anchor bounds the generations of every history of a cluster by the wall clock. Only ExtendTo changes it:
+// histories that start from different backups can avoid each other's numbers only if they share one bound.
 type Anchor struct {
 	Generation uint64
 	Time       time.Time
@@ -88,11 +88,26 @@ func (a Anchor) PermitBurst() Anchor {
 	return Anchor{Generation: a.Generation + uint64((InitialBurst+MaxDebt)/Interval), Time: a.Time}
 }
 
+// ExtendTo returns the anchor with earlierTime if only that one bounds number, and otherwise a. Seals above such a
+// number would not follow the clock until the bound of a had reached it.
+func (a Anchor) ExtendTo(earlierTime time.Time, number uint64, now time.Time) Anchor {
+	// An accepted loss on the fastest clock is this far ahead of the slowest.
+	limit := now.Add(2 * maxClockDifference)
+	extended := Anchor{Generation: a.Generation, Time: earlierTime}
+	if a.computeBound(limit) < GetGeneration(number) && GetGeneration(number) <= extended.computeBound(limit) {
+		return extended
+	}
+	return a
+}
+
+func (a Anchor) computeBound(now time.Time) uint64 {
+	return a.Generation + uint64(max(now.Sub(a.Time), 0)/Interval)
+}
+
 // ComputeGenerationAfterLoss returns the generation of a seal that may follow an unknown history. It exceeds that of
 // highestNumber, which is the highest of the state and of all positions, and every one that was reserved before now.
 func (a Anchor) ComputeGenerationAfterLoss(highestNumber uint64, now time.Time) (uint64, error) {
-	bound := a.Generation + uint64(max(now.Add(maxClockDifference).Sub(a.Time), 0)/Interval)
-	next := max(bound, GetGeneration(highestNumber)) + 1
+	next := max(a.computeBound(now.Add(maxClockDifference)), GetGeneration(highestNumber)) + 1
 	if next > MaxGeneration {
 		return 0, fmt.Errorf("generation %d at %s: %w", next, now.UTC().Format(time.RFC3339), ErrExhausted)
 	}

@@ -32,9 +32,19 @@ func (c *Catalog) CountRecoveries() uint32 {
 
 // RecordBranch marks the last RecordEpochEnd as one after which other schedulers may continue the former epoch.
 func (c *Catalog) RecordBranch() {
+	c.updateLastEpochEnd(func(end *pb.EpochEnd) { end.StartsBranch = true })
+}
+
+// RecordArchivedNumber sets the number at which the last RecordEpochEnd has found the epoch. A seal that converts
+// the catalog takes numbers first, which exceed those of any lost history of the earlier release.
+func (c *Catalog) RecordArchivedNumber(number uint64) {
+	c.updateLastEpochEnd(func(end *pb.EpochEnd) { end.LastNumber = number })
+}
+
+func (c *Catalog) updateLastEpochEnd(update func(*pb.EpochEnd)) {
 	if last := len(c.epochEnds) - 1; last >= 0 {
 		end := proto.CloneOf(c.epochEnds[last])
-		end.StartsBranch = true
+		update(end)
 		c.epochEnds = append(slices.Clip(c.epochEnds[:last]), end)
 	}
 }

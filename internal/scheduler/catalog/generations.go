@@ -28,6 +28,9 @@ func (c *Catalog) History() *generation.History { return &c.lineage }
 // Anchor is zero unless HasGenerations.
 func (c *Catalog) Anchor() generation.Anchor { return c.anchor }
 
+// SetAnchor precedes a seal of a catalog that is not yet in use.
+func (c *Catalog) SetAnchor(anchor generation.Anchor) { c.anchor = anchor }
+
 // GetReservationDebt returns how far the reserved generations are ahead of their average rate, at the cluster's
 // elapsed time. It is negative while a burst is permitted.
 func (c *Catalog) GetReservationDebt(elapsed time.Duration) time.Duration {

@@ -37,7 +37,7 @@ func (r *resolver) validateBase() error {
 	case r.base > r.number:
 		reason = fmt.Sprintf("is above the current snapshot %d", r.number)
 	case r.catalog.isLostNumber(r.base):
-		reason = "belongs to a history that the restore of a backup has lost"
+		reason = "belongs to a history that the cluster has lost"
 	case r.base < r.dataset.createdAt:
 		conflict.Snapshot = r.dataset.createdAt
 		reason = fmt.Sprintf("precedes the creation of dataset %q in snapshot %d", r.dataset.name, r.dataset.createdAt)

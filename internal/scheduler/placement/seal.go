@@ -35,9 +35,15 @@ func (s *State) GetPosition() generation.Position {
 
 // Recover seals a state that is not yet in use.
 func (s *State) Recover(recovery Recovery) error {
-	confirmed := s.catalog.GetPosition(recovery.ArchivedSequence, 0)
+	confirmed, lastNumber := s.catalog.GetPosition(recovery.ArchivedSequence, 0), s.catalog.LastNumber()
 	if err := s.RaiseCommandVersion(formerAnchorTime); err != nil {
 		return err
+	}
+	for _, position := range recovery.Positions {
+		// Its history may have started from an archive or a backup of an earlier release, and s from a later conversion.
+		if generation.GetGeneration(position.Number) > s.catalog.History().Generation {
+			s.catalog.SetAnchor(s.catalog.Anchor().ExtendTo(formerAnchorTime, position.Number, recovery.Now))
+		}
 	}
 	seal, err := s.chooseSeal(recovery)
 	if err != nil {
@@ -46,6 +52,7 @@ func (s *State) Recover(recovery Recovery) error {
 	if err := s.Seal(seal, formerAnchorTime); err != nil {
 		return err
 	}
+	s.catalog.RecordArchivedNumber(lastNumber)
 	s.catalog.RecordUnconfirmedSeal(confirmed, recovery.IsFromDisk)
 	for _, position := range recovery.Positions {
 		s.catalog.RecordLostPosition(position)

@@ -183,3 +183,63 @@ func TestDiskWithoutAKnownEndOfItsLastPublishedEpochRevealsARollback(t *testing.
 		}
 	})
 }
+
+// A backup from before the upgrade gets an earlier anchor than the cluster that was converted while it ran.
+func TestRecoveriesIssueDifferentNumbersAfterAFillFromAnEarlierRelease(t *testing.T) {
+	upgradeTime := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+	lostPosition := buildHistory(t, 5, fillAt(time.Hour), endRecovery).GetPosition()
+	convert := func(f *placementtest.Fixture) { require.NoError(t, f.RaiseCommandVersion(upgradeTime)) }
+	fillAbovePosition := func(f *placementtest.Fixture) {
+		require.NoError(t, f.Recover(placement.Recovery{SealID: 1, Now: upgradeTime.Add(2 * time.Hour),
+			Positions: []generation.Position{lostPosition}, LastKnownNumber: f.Catalog().LastNumber()}))
+	}
+	prefix := []historyStep{convert, fillAbovePosition, endRecovery}
+	lost := buildHistory(t, 5, append(prefix, recoverAt(3*time.Hour), endRecovery, acknowledgeChange)...)
+	require.Greater(t, lost.Number(), lostPosition.Number)
+	requireNumberIsLost(t, lost, buildHistory(t, 5, append(prefix, recoverAt(4*time.Hour))...))
+}
+
+func TestPositionWithinTheClockDifferenceKeepsTheAnchor(t *testing.T) {
+	upgradeTime := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+	convert := func(f *placementtest.Fixture) { require.NoError(t, f.RaiseCommandVersion(upgradeTime)) }
+	position := buildHistory(t, 5, convert, fillAt(47*time.Hour)).GetPosition()
+	for _, now := range []time.Time{upgradeTime, time.Unix(0, 0)} {
+		state := buildHistory(t, 5, convert)
+		expected := state.Catalog().Anchor()
+		require.NoError(t, state.Recover(placement.Recovery{SealID: 1, Now: now,
+			Positions: []generation.Position{position}}))
+		assert.Equal(t, expected, state.Catalog().Anchor(), now)
+	}
+}
+
+// A fill whose recovery was never confirmed leaves positions that are ahead of the clock's bound.
+func TestRecoveriesIssueDifferentNumbersAfterAnAbandonedFill(t *testing.T) {
+	testenv.ExpectFailure(t, "the number of the lost history is issued again")
+	abandoned := buildHistory(t, catalog.MaxCommandVersion, fillAt(time.Hour)).GetPosition()
+	recoverAbovePosition := func(f *placementtest.Fixture) {
+		require.NoError(t, f.Recover(placement.Recovery{SealID: 1, ArchivedSequence: f.Catalog().Sequence(),
+			Positions: []generation.Position{abandoned}}))
+	}
+	prefix := []historyStep{recoverAbovePosition, endRecovery}
+	lost := buildHistory(t, catalog.MaxCommandVersion,
+		append(prefix, recoverAt(3*time.Hour), endRecovery, acknowledgeChange)...)
+	requireNumberIsLost(t, lost, buildHistory(t, catalog.MaxCommandVersion, append(prefix, recoverAt(4*time.Hour))...))
+}
+
+// The seal converts the state, and the numbers of that conversion are not those of the archive.
+func TestAcceptedLossAfterAConvertingSealCoversTheNumbersOfTheEarlierRelease(t *testing.T) {
+	forEachCommandVersion(t, func(t *testing.T, commandVersion uint32) {
+		lost := buildHistory(t, commandVersion, acknowledgeChange)
+		archivedNumber := buildHistory(t, commandVersion).Catalog().LastNumber()
+		lostNumber := lost.Catalog().LastNumber()
+		state := buildHistory(t, commandVersion, recoverAt(time.Hour))
+		isLostForBackup := catalog.IsNumberLost(nil, state.Catalog().EpochEnds(), lostNumber)
+		assert.True(t, isLostForBackup, "`backup` would overwrite a file of snapshot %d", lostNumber)
+
+		state.Catalog().RecordLostPosition(lost.GetPosition())
+		require.NoError(t, state.Recover(placement.Recovery{SealID: 1,
+			LastKnownNumber: state.Catalog().RolledBackNumber()}))
+		assert.True(t, catalog.ContainsNumber(state.Catalog().ListLostNumbers(), lostNumber))
+		assert.False(t, catalog.ContainsNumber(state.Catalog().ListLostNumbers(), archivedNumber))
+	})
+}
