@@ -116,8 +116,10 @@ type Core struct {
 	position []byte
 	// epochStart is the first number of the epoch of current, and announcedEpochStart that of the last Welcome.
 	epochStart, announcedEpochStart uint64
-	// lostNumbers is that of View.
-	lostNumbers *[]*pb.NumberRange
+	// lostNumbers is that of View. It has currentLostNumbers, which the history of current lacks, and
+	// announcedLostNumbers, which replace those with the next snapshot of the announced epoch.
+	lostNumbers                              *[]*pb.NumberRange
+	currentLostNumbers, announcedLostNumbers []*pb.NumberRange
 
 	connected      bool
 	welcomed       bool
@@ -279,9 +281,14 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome) error {
 	c.selector.absentWorkers.setContacts(welcome.GetAbsentWorkers())
 	// A scheduler that has missed the recovery has none.
 	if lost := welcome.GetLostNumbers(); len(lost) > 0 {
-		c.lostNumbers = &lost
+		c.setLostNumbers(c.currentLostNumbers, lost)
 	}
 	return nil
+}
+
+func (c *Core) setLostNumbers(current, announced []*pb.NumberRange) {
+	lost := slices.Concat(current, announced)
+	c.currentLostNumbers, c.announcedLostNumbers, c.lostNumbers = current, announced, &lost
 }
 
 // changeCluster discards the snapshot of an empty cluster. The start rule then applies again.
@@ -289,7 +296,8 @@ func (c *Core) changeCluster(clusterID string) {
 	empty := snapshot.Empty()
 	c.clusterID, c.storedClusterID, c.current, c.head = clusterID, clusterID, empty, empty
 	c.freshness.started, c.freshness.pending, c.freshness.newestAt = false, false, unknownTime
-	c.epochStart, c.lostNumbers = 0, nil
+	c.epochStart = 0
+	c.setLostNumbers(nil, nil)
 	c.selector.SetSnapshot(empty)
 }
 
@@ -345,6 +353,9 @@ func (c *Core) acceptSnapshot(next *snapshot.Snapshot, now time.Duration) {
 		return
 	}
 	c.current, c.settings = next, next.Settings()
+	if c.announcedLostNumbers != nil && c.announcedEpochStart <= next.Number() {
+		c.setLostNumbers(c.announcedLostNumbers, nil)
+	}
 	isNewEpoch := c.epochStart < c.announcedEpochStart && c.announcedEpochStart <= next.Number()
 	if isNewEpoch {
 		c.epochStart = c.announcedEpochStart

@@ -299,3 +299,27 @@ func TestUnreachableWorkerIsReportedUntilProbeSucceeds(t *testing.T) {
 	assert.Empty(t, h.getLastReport().ProbeRequests)
 	assert.Zero(t, h.Selector().EjectedCount())
 }
+
+// The second fill is from a newer backup, which has a number that the first one has lost.
+func TestLostNumberStaysLostUntilTheSnapshotOfTheNextFill(t *testing.T) {
+	const number, firstFill, secondFill = 50, 1 << 40, 2 << 40
+	h := newCoreHarness(1)
+	announceFill := func(lastKnownNumber, epochStart uint64) *snapshot.Snapshot {
+		h.StreamOpened(h.now)
+		h.Receive(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{
+			ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: "cluster", EpochStart: epochStart,
+			LostNumbers: []*pb.NumberRange{{First: lastKnownNumber + 1, Last: epochStart - 1}},
+		}}}, h.now)
+		filled, _ := advanceSnapshot(t, buildFleet(t, 3, 1), &pb.SnapshotDelta{Number: epochStart})
+		return filled
+	}
+	h.AdoptSnapshot(announceFill(number-1, firstFill), 0)
+	h.acknowledge(h.getLastReport().Sequence, firstFill)
+	require.True(t, h.View().IsLostNumber(number))
+
+	filled := announceFill(number, secondFill)
+	assert.True(t, h.View().IsLostNumber(number), "the served snapshot lacks it")
+	h.AdoptSnapshot(filled, 0)
+	assert.False(t, h.View().IsLostNumber(number))
+	assert.True(t, h.View().IsLostNumber(firstFill))
+}
