@@ -492,3 +492,27 @@ func TestWorkersWithoutPositionsRevealARollback(t *testing.T) {
 	h.sealArchive(archived, false)
 	h.requireRollbackRefusal()
 }
+
+func TestForgedPositionInAReportOrFromAGatewayHasNoEffect(t *testing.T) {
+	h := newHarness(t, 3)
+	position := h.decodePosition(h.commitWithPosition())
+	position.Sequence += 1000
+	forged := position.Encode([]byte("another key"), "cluster")
+	h.sealArchive(h.encodeBackup(), false)
+	h.workers[1].findings.SignedPosition = forged
+	require.True(t, h.connectGateway(nodeDisk{position: forged}))
+	h.runFor(time.Minute)
+	assert.False(t, h.machine.State().IsRestoring())
+	assert.Zero(t, h.lostCommitsCount)
+}
+
+func TestUnsignedNumberOfOneWorkerNeitherCostsChangesNorUndoesAWaiver(t *testing.T) {
+	h := newHarness(t, 6)
+	h.recoverFromArchive()
+	h.restartWorker(0)
+	require.NoError(t, h.tryRestartWorker(2, newHello(1<<52)))
+	h.runFor(time.Minute)
+	h.requireWaiverWithoutLoss()
+	assert.Zero(t, h.lostCommitsCount)
+	assert.False(t, h.machine.State().IsRestoring())
+}
