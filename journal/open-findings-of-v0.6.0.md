@@ -15,3 +15,6 @@ The README's known issues have the rest. These have no test yet.
 - Two of 2,400 further seeds of `TestRandomClusters` failed at e57a2087. In 772844, on a full fleet, a returned worker's retired copy of a chunk in a stalled join was neither dropped nor listed, and other repairs lacked its space. In 771456, the test's deadline passed although corrections progressed.
 - A forced put that follows a cancellation in an outage of the archive can conflict with that cancellation. A retry succeeds.
 - A revoked gateway answers cache hits until its lease ends, which P13 permits.
+- If the archive, the schedulers' memory and most nodes are rewound together, generations get other contents until another node returns. That is outside the fault model.
+- By the code, `query --output` reports a schema change if it resumes in a chunk that reorders a struct's fields, or has a `NULL` column.
+- The Python client raises generic errors for some invalid arguments, and `where` takes no `timedelta`.
